@@ -4,7 +4,7 @@
 
 use crate::Node;
 use crate::cpu::spending::Work;
-use crate::replicas::{access, holder, restore};
+use crate::replicas::{access, holder, restore, serve};
 use crate::session::Session;
 use crate::transfers::streams::Opening;
 use crate::transfers::{link, moves};
@@ -38,11 +38,15 @@ pub async fn serve(node: Arc<Node>, mut incoming: Incoming) {
             }
             Inbound::Stream(stream) if !may_say(stream.peer().role, false) => Ok(()),
             Inbound::Stream(stream) => {
-                let node = node.clone();
-                spawn_blocking(move || {
-                    on_stream(&node, stream)
-                        .inspect_err(|error| tracing::debug!("a stream broke: {error}"))
+                let server = node.clone();
+                let started = node.pool.spawn(stream.flow(), async move || {
+                    if let Err(error) = on_stream(&server, stream).await {
+                        tracing::debug!("a stream broke: {error}");
+                    }
                 });
+                if let Err(error) = started {
+                    tracing::warn!("cannot start a kernel thread for a stream: {error}");
+                }
                 Ok(())
             }
         };
@@ -155,45 +159,39 @@ fn on_request(node: &Arc<Node>, sender: Arc<str>, request: Request, responder: R
     }
 }
 
-fn on_stream(node: &Arc<Node>, stream: BulkStream) -> io::Result<()> {
-    let sender = stream.peer().name.clone();
+async fn on_stream(node: &Arc<Node>, stream: BulkStream) -> io::Result<()> {
+    let (sender, tenant) = (stream.peer().name.clone(), stream.flow().tenant);
     let (writer, mut reader) = stream.split();
-    let abort = reader.abort_handle();
-    let abort = move || abort.abort();
-    match reader.recv()? {
+    match reader.recv().await? {
         Opening::Move { job, from, to } => {
-            moves::receive(node.clone(), *job, (from, sender), to, writer, reader)
+            moves::receive(node, *job, (from, sender), to, writer, reader).await
         }
+        Opening::Stripe(job) => moves::receive_stripe(node, sender, job, writer, reader).await,
         Opening::Save { holder, tenant, keys } => {
-            let take = || holder::take_saves(node, &sender, holder, &keys, writer, reader);
-            let bytes = unless_disk_hangs(node, abort, take)?;
+            let take = serve::take_saves(node, tenant, sender, holder, &keys, writer, reader);
+            let bytes = unless_disk_hangs(node, take).await?;
             post(node, move |session| session.cpu.spending.count(tenant, Work::Checkpoint, bytes));
             Ok(())
         }
-        Opening::Probe => link::absorb(node, writer, reader),
+        Opening::Probe => link::absorb(node, writer, reader).await,
         Opening::FetchLogs(wanted) => {
-            access::allow_reading(node, &sender, &wanted)?;
-            unless_disk_hangs(node, abort, || holder::give_logs(node, wanted, writer))
+            unless_disk_hangs(node, serve::give_logs(node, tenant, sender, wanted, writer)).await
         }
         Opening::Fetch(wanted) => {
-            access::allow_reading(node, &sender, &wanted)?;
-            unless_disk_hangs(node, abort, || holder::give_checkpoints(node, wanted, writer))
+            unless_disk_hangs(node, serve::give_checkpoints(node, tenant, sender, wanted, writer))
+                .await
         }
     }
 }
 
-/// Breaks the stream if the disk hangs, since the other end would wait for as long as it lasts.
-fn unless_disk_hangs<T>(
+/// Drops the stream if the disk hangs, since the other end would wait for as long as that lasts.
+async fn unless_disk_hangs<T>(
     node: &Node,
-    abort: impl FnOnce() + Send + 'static,
-    serve: impl FnOnce() -> T,
-) -> T {
-    let disk = node.disk.clone();
-    let watch = tokio::spawn(async move {
-        disk.hung().await;
-        abort();
-    });
-    let outcome = serve();
-    watch.abort();
-    outcome
+    serve: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    tokio::select! {
+        biased;
+        outcome = serve => outcome,
+        () = node.disk.hung() => Err(io::Error::other("the disk does not answer")),
+    }
 }

@@ -5,8 +5,8 @@
 //! which is thrown away when the lease is lost.
 //!
 //! One kernel thread runs the session, and never waits. Most modules add methods to it, and keep
-//! their own state in one of its fields. Anything that copies pages is an [`transfers::errand`] on
-//! a kernel thread of its own, which the session can call off at any moment.
+//! their own state in one of its fields. Anything that copies pages is an [`transfers::errand`] in
+//! the [`transfers::pool`], which the session can call off at any moment.
 //!
 //! | part | about |
 //! |---|---|
@@ -49,8 +49,6 @@ use tidewater_storage::{Blobs, Chains};
 use tidewater_transport::{Credentials, Endpoint, Options};
 use transfers::{lazy, link, moves, pool};
 
-/// Briefly, because many nodes on one machine share its process ids.
-const SPARE_THREADS_KEPT: Duration = Duration::from_millis(500);
 const FULL_DISK_RETRY: Duration = Duration::from_millis(250);
 
 /// What outlives sessions.
@@ -65,6 +63,8 @@ struct Node {
     parks: bool,
     turns: moves::Turns,
     lanes: moves::OpenLanes,
+    inflows: moves::Inflows,
+    pool: pool::Pool,
     loader: lazy::Loader,
     single_machine: bool,
     /// Whether a thread can run here before all its pages have come.
@@ -100,7 +100,7 @@ pub fn main(args: Args) -> anyhow::Result<()> {
         tidewater_worker::set_slice(0, tidewater_worker::Slice::ShortAlone);
     }
     let runtime = tokio::runtime::Builder::new_current_thread()
-        .thread_keep_alive(SPARE_THREADS_KEPT)
+        .thread_keep_alive(pool::IDLE_THREADS_KEPT)
         .enable_all()
         .build()?;
     let result = runtime.block_on(serve(args));
@@ -145,7 +145,9 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let spec = args.spec(name, endpoint.local_addr(), features.cpu, chains.disk_id());
     let disk = Arc::<disk_watch::DiskWatch>::default();
     let node = Arc::new(Node {
-        loader: Default::default(),
+        inflows: Default::default(),
+        pool: pool::Pool::new(spec.cpus),
+        loader: lazy::Loader::new(),
         unsaved_use: Default::default(),
         writers: Default::default(),
         log_room: log_room::LogRoom::new(args.declared_memory_bytes()),
@@ -168,7 +170,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         is_disk_failing: Default::default(),
         session: Default::default(),
     });
-    tokio::spawn(pool::keep_alive());
+    tokio::spawn(pool::tend());
     tokio::spawn(dispatch::serve(node.clone(), incoming));
     tokio::spawn(affiliation::keep_saving(node.clone()));
     tokio::spawn(disk_watch::keep_watching(node.clone()));

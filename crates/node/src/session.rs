@@ -94,23 +94,9 @@ impl Handle {
         &self,
         task: impl FnOnce(&mut Session) -> T + Send + 'static,
     ) -> Option<T> {
-        self.answer_to(task).await.ok()
-    }
-
-    pub fn query_blocking<T: Send + 'static>(
-        &self,
-        task: impl FnOnce(&mut Session) -> T + Send + 'static,
-    ) -> Option<T> {
-        self.answer_to(task).blocking_recv().ok()
-    }
-
-    fn answer_to<T: Send + 'static>(
-        &self,
-        task: impl FnOnce(&mut Session) -> T + Send + 'static,
-    ) -> oneshot::Receiver<T> {
         let (answer, answered) = oneshot::channel();
         self.post(|session| drop(answer.send(task(session))));
-        answered
+        answered.await.ok()
     }
 }
 

@@ -1,6 +1,6 @@
 //! How many lanes carry a batch of threads, and how much each takes on at a time.
 //!
-//! A lane is one stream and the kernel threads at its ends. Its *window* is the threads that it has
+//! A lane is one stream and the tasks at its ends. Its *window* is the threads that it has
 //! offered and not yet landed.
 
 use std::time::Duration;
@@ -11,6 +11,8 @@ const LANE_BITS_PER_S: u64 = 3_000_000_000;
 const USUAL_LANES: usize = 4;
 const SLOW_LINK_BITS_PER_S: u64 = 1_000_000_000;
 pub const MAX_LANES: usize = 8;
+/// Enough for 100 Gbit/s.
+const MOST_KERNEL_THREADS: usize = 16;
 
 /// A node's batches share this many lanes, and the rest wait for one. A destination that is slow can
 /// keep only a part of them.
@@ -38,9 +40,20 @@ pub fn time_to_carry(bytes: u64, link_bits_per_s: Option<u64>) -> Duration {
 
 /// The lanes that each of a node's batches may have.
 pub fn for_each(batches: usize, link_bits_per_s: Option<u64>, cpus: f64) -> usize {
-    // A lane is six kernel threads, which a node with a sliver of a CPU has no use for.
-    let most = MAX_LANES.min((cpus * MAX_LANES as f64).ceil() as usize);
+    let most = kernel_threads(MAX_LANES, cpus);
     to_fill(link_bits_per_s).min(most).div_ceil(batches.max(1))
+}
+
+/// How many kernel threads carry a node's streams. One with a sliver of its machine has no use for many.
+pub fn kernel_threads(cores: usize, cpus: f64) -> usize {
+    cores.min((cpus * MAX_LANES as f64).ceil() as usize).clamp(1, MOST_KERNEL_THREADS)
+}
+
+/// Over how many streams a large thread is striped, while so many lanes share the link and the kernel threads.
+pub fn stripes(open_lanes: usize, link_bits_per_s: Option<u64>, kernel_threads: usize) -> usize {
+    // A link that could not be measured is faster than a core.
+    let wanted = link_bits_per_s.map_or(usize::MAX, |_| to_fill(link_bits_per_s));
+    (wanted.min(kernel_threads) / open_lanes.max(1)).max(1)
 }
 
 pub fn bulk(bytes: u64, warm: bool) -> u64 {

@@ -97,6 +97,12 @@ impl Source {
         }
     }
 
+    /// The driver copies over so many streams at once.
+    pub fn striped(mut self, streams: usize) -> Self {
+        self.precopy.stripe(streams);
+        self
+    }
+
     pub fn step(&mut self) -> Step {
         let (phase, step) = match &mut self.phase {
             Phase::Accepted => (Phase::Scanned, Step::Scan),

@@ -41,6 +41,7 @@ pub struct Precopy {
     largest_bytes: u64,
     /// So little that copying it in the pause is better than another pass.
     enough_bytes: u64,
+    streams: u64,
 }
 
 impl Precopy {
@@ -58,7 +59,13 @@ impl Precopy {
             last_slice_bytes,
             largest_bytes: 0,
             enough_bytes,
+            streams: 1,
         }
+    }
+
+    /// So many streams copy each slice together. Slices grow to match, or scans would take most of the time.
+    pub fn stripe(&mut self, streams: usize) {
+        self.streams = streams as u64;
     }
 
     /// Takes a scan, and gives the pages to copy now. `None`: stop the thread.
@@ -100,6 +107,7 @@ impl Precopy {
     fn slice_bytes(&self, size_bytes: u64) -> Option<u64> {
         let usual = (size_bytes / 8).clamp(*SLICE_BYTES.start(), *SLICE_BYTES.end());
         let usual = usual.max(size_bytes / MOST_SLICES);
+        let usual = (usual * self.streams).min(size_bytes / 8).max(usual);
         let allowed = size_bytes.saturating_sub(self.spent_bytes);
         let bytes = if size_bytes > LARGE_BYTES { usual } else { usual.min(allowed) };
         Some(bytes / PAGE_BYTES * PAGE_BYTES).filter(|&bytes| bytes > 0)

@@ -83,6 +83,11 @@ named!(
     }
 );
 
+/// A size past which work takes another path. The campaigns' threads are small, so an armed build has a far lower one.
+pub const fn threshold(bytes: u64) -> u64 {
+    if cfg!(feature = "armed") { bytes / 128 } else { bytes }
+}
+
 #[inline]
 pub fn planted(bug: Bug) -> bool {
     cfg!(feature = "armed") && heritage().is_some_and(|(_, name)| name == bug.name())

@@ -9,7 +9,7 @@ use crate::{
     store::Store,
 };
 use bytes::Bytes;
-use std::sync::Arc;
+use std::{cell::RefCell, sync::Arc};
 use tidewater_model::{PAGE_BYTES, PageSet, ThreadKey};
 use tidewater_protocol::chain::{Refusal, Stamp};
 use xxhash_rust::xxh3::xxh3_64;
@@ -210,11 +210,15 @@ impl Stack {
         if lies_as_wanted && into.as_ptr().addr().is_multiple_of(PAGE) {
             self.store.heap.read(first_slot, &mut into[first_at * PAGE..][..span_bytes])?;
         } else {
-            let mut block = Block::zeroed(span_bytes);
-            self.store.heap.read(first_slot, &mut block)?;
-            for (at, place) in pages {
-                into[at * PAGE..][..PAGE].copy_from_slice(&block[offset(place)..][..PAGE]);
-            }
+            // A new one each time would cost more in page faults than the read does.
+            thread_local!(static BOUNCE: RefCell<Block> = Block::zeroed(READ_SLOTS as usize * PAGE).into());
+            BOUNCE.with_borrow_mut(|block| {
+                self.store.heap.read(first_slot, &mut block[..span_bytes])?;
+                for (at, place) in pages {
+                    into[at * PAGE..][..PAGE].copy_from_slice(&block[offset(place)..][..PAGE]);
+                }
+                Ok(())
+            })?;
         }
         let is_sound =
             |(at, place): &(usize, &Place)| xxh3_64(&into[at * PAGE..][..PAGE]) == place.checksum;

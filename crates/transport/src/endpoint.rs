@@ -121,9 +121,9 @@ impl Endpoint {
         dialling.await?
     }
 
-    /// Opens a bulk stream. This blocks, as the stream does, so call it on an ordinary thread.
-    pub fn open(&self, to: &str, flow: Flow) -> io::Result<BulkStream> {
-        self.0.streams.open(to, flow).map_err(|error| {
+    /// Opens a bulk stream.
+    pub async fn open(&self, to: &str, flow: Flow) -> io::Result<BulkStream> {
+        self.0.streams.open(to, flow).await.map_err(|error| {
             io::Error::new(error.kind(), format!("cannot open a stream to {to}: {error}"))
         })
     }

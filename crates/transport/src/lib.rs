@@ -10,7 +10,7 @@
 //! Nothing is ever resent here. A call that fails may still have been carried out.
 //!
 //! Notices and calls run on the runtime that bound the endpoint, so they cross no thread. Bulk bytes
-//! are encrypted by the threads that write them. Handshakes and the supervision of bulk streams
+//! are encrypted by the tasks that write them. Handshakes and the supervision of bulk streams
 //! have one background thread, so that neither strangers nor a storm can delay the owner's runtime.
 
 mod bulk;

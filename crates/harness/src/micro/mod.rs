@@ -21,12 +21,14 @@ use std::collections::BTreeMap;
 
 type Measure = fn(&Bench, &mut Results) -> Result<()>;
 
-const PARTS: [(&str, Measure); 20] = [
+const PARTS: [(&str, Measure); 22] = [
     ("compute", compute::against_native),
     ("idle", compute::idle_threads),
     ("messages", messages::round_trips),
     ("moves", moves::single),
     ("storm", moves::storm),
+    ("large", moves::large),
+    ("tiny", moves::tiny),
     ("methods", methods::compare),
     ("warm", methods::warm),
     ("wave", waves::cold_and_warm),

@@ -1,5 +1,6 @@
 //! The yardsticks: plain TCP over loopback, with connections that are already open.
 
+use crate::observe::process::cpu_time;
 use anyhow::Result;
 use std::{
     hint::black_box,
@@ -33,14 +34,22 @@ pub fn round_trip_us(trips: u32) -> Result<f64> {
     Ok(began.elapsed().as_secs_f64() * 1e6 / f64::from(trips))
 }
 
-/// Seconds for each of `streams` to copy `bytes` at once, from resident memory into untouched.
-pub fn copy_s(streams: usize, bytes: usize) -> Result<f64> {
+pub struct Copied {
+    pub seconds: f64,
+    /// At both ends.
+    pub cpu_s: f64,
+}
+
+/// Each of `streams` copies `bytes` at once, from resident memory into untouched.
+pub fn copy(streams: usize, bytes: usize) -> Result<Copied> {
     // The allocator maps a block this large anew, where it might reuse a smaller one.
     const ALWAYS_FRESH_BYTES: usize = 64 << 20;
     let mut links = Vec::new();
     for _ in 0..streams {
         links.push((pair()?, vec![1_u8; bytes], vec![0_u8; bytes.max(ALWAYS_FRESH_BYTES)]));
     }
+    let own_cpu_s = || cpu_time(std::process::id()).unwrap_or_default().as_secs_f64();
+    let cpu_before_s = own_cpu_s();
     let spans = thread::scope(|scope| {
         let copies = links.iter_mut().map(|((near, far), source, fresh)| {
             let receiver =
@@ -58,5 +67,6 @@ pub fn copy_s(streams: usize, bytes: usize) -> Result<f64> {
     })?;
     black_box(&links);
     let (began, ended) = (spans.iter().map(|it| it.0).min(), spans.iter().map(|it| it.1).max());
-    Ok(began.zip(ended).map_or(0.0, |(began, ended)| (ended - began).as_secs_f64()))
+    let seconds = began.zip(ended).map_or(0.0, |(began, ended)| (ended - began).as_secs_f64());
+    Ok(Copied { seconds, cpu_s: own_cpu_s() - cpu_before_s })
 }

@@ -3,6 +3,7 @@
 use super::Bench;
 use crate::{
     interrupt,
+    observe::process,
     scenario::NodeGroup,
     testbed::{Subject, Testbed},
 };
@@ -41,6 +42,12 @@ fn nodes(count: usize, cpus: f64) -> NodeGroup {
 impl Bench<'_> {
     pub fn rig(&self, count: usize, cpus: f64) -> Result<Rig> {
         Ok(Rig { testbed: Testbed::start(&[nodes(count, cpus)], 1, self.subject)? })
+    }
+
+    /// Two nodes that each own so many cores.
+    pub fn pinned_pair(&self, cores: usize) -> Result<Rig> {
+        let nodes = NodeGroup { pin: true, ..nodes(2, cores as f64) };
+        Ok(Rig { testbed: Testbed::start(&[nodes], 1, self.subject)? })
     }
 
     /// Nodes of one CPU. The first two declare the same machine, and a third holds their checkpoints.
@@ -134,6 +141,21 @@ impl Rig {
         self.until("the workers to end", || {
             Ok(nodes().all(|it| cluster.workers(&it.name).is_empty()))
         })
+    }
+
+    /// What the nodes' own processes have used.
+    pub fn nodes_cpu_s(&self) -> f64 {
+        self.cpu_s_of(|node| self.testbed.cluster.pid(node))
+    }
+
+    /// The same, with their present workers.
+    pub fn cpu_s(&self) -> f64 {
+        self.nodes_cpu_s() + self.cpu_s_of(|node| self.testbed.cluster.workers(node))
+    }
+
+    fn cpu_s_of<P: IntoIterator<Item = u32>>(&self, pids: impl Fn(&str) -> P) -> f64 {
+        let pids = self.testbed.cluster.layout().nodes.iter().flat_map(|node| pids(&node.name));
+        pids.filter_map(process::cpu_time).sum::<Duration>().as_secs_f64()
     }
 
     pub fn kill_a_worker(&self) -> Result<()> {

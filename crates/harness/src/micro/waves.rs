@@ -5,7 +5,7 @@ use super::{
     rig::{Rig, timed},
 };
 use crate::figures::percentile;
-use crate::observe::{drop_from_page_cache, process, unix_now};
+use crate::observe::{drop_from_page_cache, unix_now};
 use anyhow::Result;
 use std::{ops::Range, thread, time::Duration};
 use tidewater_model::{JobId, api::ArrivalInfo};
@@ -103,16 +103,10 @@ struct Wave {
     nodes_cpu_s: f64,
 }
 
-fn nodes_cpu_s(rig: &Rig) -> f64 {
-    let cluster = &rig.testbed.cluster;
-    let pids = cluster.layout().nodes.iter().filter_map(|node| cluster.pid(&node.name));
-    pids.filter_map(process::cpu_time).sum::<Duration>().as_secs_f64()
-}
-
 impl Wave {
     /// Returns once every thread has all its pages.
     fn send(rig: &Rig, job: JobId, threads: u64, to: Range<usize>) -> Result<Self> {
-        let (asked_at, cpu_before_s, mut arrivals) = (unix_now(), nodes_cpu_s(rig), Vec::new());
+        let (asked_at, cpu_before_s, mut arrivals) = (unix_now(), rig.nodes_cpu_s(), Vec::new());
         deal(rig, job, threads, to.clone())?;
         rig.until("every thread to be whole", || {
             arrivals.clear();
@@ -122,7 +116,7 @@ impl Wave {
             arrivals.retain(|it| it.landed_at > asked_at);
             Ok(arrivals.len() as u64 >= threads)
         })?;
-        let nodes_cpu_s = nodes_cpu_s(rig) - cpu_before_s;
+        let nodes_cpu_s = rig.nodes_cpu_s() - cpu_before_s;
         let on_link = |node: usize| {
             let name = rig.testbed.node_name(node);
             let mut arrived = rig.client().arrivals(name, 0)?;

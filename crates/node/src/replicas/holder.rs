@@ -7,19 +7,16 @@
 use crate::Node;
 use crate::replicas::access::{self, Name};
 use crate::replicas::disk_watch::DiskWatch;
-use crate::transfers::errand::CHUNK_BYTES;
-use crate::transfers::streams::{Committed, Deposit, Head, chunk_buffer, read_pages};
+use crate::transfers::streams::{Committed, Deposit, Head};
 use bytes::Bytes;
-use std::io;
 use std::sync::Arc;
 use tidewater_model::{Epoch, NodeId, PageSet, ThreadKey};
-use tidewater_protocol::chain::{Append, Refusal, Stamp, Summary};
+use tidewater_protocol::chain::{Append, Refusal, Stamp};
 use tidewater_protocol::entry::Holder;
 use tidewater_protocol::lineage::Position;
 use tidewater_protocol::wire::peer::Reply;
 use tidewater_sabotage::{Step, reach};
 use tidewater_storage::{Checkpoint, Finished, Saving};
-use tidewater_transport::{BulkReader, BulkWriter};
 
 fn check(node: &Node, holder: Holder) -> Result<(), Refusal> {
     if (holder.disk, holder.boot) != (node.chains.disk_id(), node.spec.boot) {
@@ -125,18 +122,18 @@ pub fn stamps(
 }
 
 /// Takes a batch of checkpoints, and syncs them together.
-pub struct Intake<'a> {
-    node: &'a Arc<Node>,
+pub struct Intake {
+    node: Arc<Node>,
     open: Option<(ThreadKey, Result<Saving, Refusal>)>,
     finished: Vec<(ThreadKey, Finished)>,
     refused: Committed,
     seen: Position,
 }
 
-impl<'a> Intake<'a> {
-    pub fn new(node: &'a Arc<Node>) -> Self {
+impl Intake {
+    pub fn new(node: &Arc<Node>) -> Self {
         Self {
-            node,
+            node: node.clone(),
             open: None,
             finished: Vec::new(),
             refused: Vec::new(),
@@ -146,7 +143,7 @@ impl<'a> Intake<'a> {
 
     /// `bytes` are those of `Deposit::Pages`.
     pub fn take(&mut self, deposit: &Deposit, bytes: &[u8]) {
-        let node = self.node;
+        let node = self.node.clone();
         node.disk.time(|| match deposit {
             Deposit::Begin(key, save) => self.open = Some((*key, node.chains.begin(*key, *save))),
             Deposit::Pages(pages) => self.write(|saving| saving.write(pages, bytes)),
@@ -172,7 +169,7 @@ impl<'a> Intake<'a> {
     }
 
     pub fn commit(self, sender: Option<&Name>) -> Committed {
-        let node = self.node;
+        let node = &self.node;
         let (keys, finished): (Vec<_>, Vec<_>) = self.finished.into_iter().unzip();
         let allowed = access::allow(node, sender, &keys);
         let jobs = keys.iter().zip(&allowed).filter(|(_, is)| **is).map(|(key, _)| key.job);
@@ -184,39 +181,6 @@ impl<'a> Intake<'a> {
         make_room_if_refused(node, committed.iter_mut().map(|(_, answer)| answer));
         committed
     }
-}
-
-/// Returns the bytes of pages that it took.
-pub fn take_saves(
-    node: &Arc<Node>,
-    sender: &Name,
-    holder: Holder,
-    keys: &[ThreadKey],
-    mut writer: BulkWriter,
-    mut reader: BulkReader,
-) -> io::Result<u64> {
-    let stamps = stamps(node, holder, keys);
-    writer.send(&stamps)?;
-    writer.flush()?;
-    stamps.map_err(io::Error::other)?;
-    let (mut intake, mut buffer) = (Intake::new(node), chunk_buffer());
-    let mut bytes = 0;
-    loop {
-        let deposit = reader.recv()?;
-        match &deposit {
-            Deposit::Commit(_) => break intake.take(&deposit, &[]),
-            Deposit::Pages(pages) => {
-                bytes += pages.bytes();
-                intake.take(&deposit, read_pages(&mut reader, pages, &mut buffer)?)
-            }
-            _ => intake.take(&deposit, &[]),
-        }
-    }
-    reach(Step::HolderTookPages);
-    let committed = intake.commit(Some(sender));
-    reach(Step::HolderSynced);
-    writer.send(&committed)?;
-    writer.finish().map(|()| bytes)
 }
 
 /// The thread's checkpoint on this disk, if it is whole as far as is known and `is_it` agrees.
@@ -266,52 +230,4 @@ pub fn read<'a>(
         .inspect_err(|refusal| tracing::warn!("cannot read a checkpoint: {refusal}"))
         .ok()?;
     Some(bytes)
-}
-
-pub fn give_logs(
-    node: &Node,
-    wanted: Vec<(ThreadKey, Summary)>,
-    mut writer: BulkWriter,
-) -> io::Result<()> {
-    for (key, part) in wanted {
-        let log = node.disk.time(|| node.chains.read_log(key, &part));
-        for piece in log.iter().flat_map(|log| log.chunks(CHUNK_BYTES as usize)) {
-            writer.send(&Some(Bytes::copy_from_slice(piece)))?;
-        }
-        writer.send(&log.map(|_| Bytes::new()))?;
-    }
-    writer.finish()
-}
-
-pub fn give_checkpoints(
-    node: &Node,
-    wanted: Vec<(ThreadKey, Stamp)>,
-    mut writer: BulkWriter,
-) -> io::Result<()> {
-    let mut buffer = chunk_buffer();
-    for (key, stamp) in wanted {
-        let checkpoint = open(node, key, |held| held == stamp);
-        let head = checkpoint.as_ref().and_then(|it| head(&node.disk, it));
-        writer.send(&head)?;
-        let (Some(checkpoint), Some(head)) = (checkpoint, head) else { continue };
-        if !head.is_whole() {
-            let mut sent = Ok(());
-            let is_sound = scan_record(&checkpoint, |part| {
-                if sent.is_ok() {
-                    sent = writer.send(&Some(part));
-                }
-            });
-            sent.and_then(|()| writer.send(&is_sound.then(Bytes::new)))?;
-            if !is_sound {
-                continue;
-            }
-        }
-        for pages in checkpoint.present().chunks(CHUNK_BYTES) {
-            let bytes = read(&node.disk, &checkpoint, &pages, &mut buffer);
-            writer.send(&bytes.is_some())?;
-            let Some(bytes) = bytes else { break };
-            writer.write_all(bytes)?;
-        }
-    }
-    writer.finish()
 }

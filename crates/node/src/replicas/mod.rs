@@ -13,4 +13,6 @@ pub mod holder;
 pub mod job_recovery;
 pub mod restore;
 pub mod saves;
+pub mod serve;
+pub mod spool;
 pub mod tending;

@@ -1,4 +1,4 @@
-//! Work on a thread's pages, done on another kernel thread while the session carries on.
+//! Work on a thread's pages, done in the [pool](super::pool) while the session carries on.
 //!
 //! Invariant: a thread has at most one errand, and one that has been called off can neither touch
 //! its pages nor affect the session. Both sides hold the same ticket, and every access checks it
@@ -8,17 +8,24 @@
 use crate::hosting::resident::Resident;
 use crate::memory::warden::{Wait, is_within_charge};
 use crate::session::{Handle, Session};
+use crate::transfers::buffers::chunk_buffer;
 use crate::transfers::lazy::Unloaded;
+use crate::transfers::pool::Pool;
 use crate::transfers::record::Import;
 use bytes::Bytes;
-use parking_lot::Mutex;
-use std::sync::{Arc, LazyLock, mpsc};
-use tidewater_model::{Extent, PageSet, ThreadKey};
+use futures::future::try_join_all;
+use parking_lot::{Mutex, RwLock};
+use std::sync::Arc;
+use tidewater_model::{Extent, PageSet, TenantId, ThreadKey};
 use tidewater_protocol::wire::worker::{Capture, Command, Purpose};
 use tidewater_worker::host::{Memory, Scan};
+use tokio::sync::oneshot;
 
 /// How many pages are read, sent or filled at a time: few enough to stay in a core's cache.
 pub const CHUNK_BYTES: u64 = 512 << 10;
+
+/// Some pages, and room for their bytes.
+pub type Chunk = (PageSet, Vec<u8>);
 
 /// The errand has been called off, or cannot go on.
 #[derive(Debug)]
@@ -29,6 +36,8 @@ pub struct CalledOff;
 #[derive(Default)]
 pub struct Tracker {
     ticket: u64,
+    /// Locked for reading while pages are copied under the ticket, so that revoking it can wait for them.
+    copying: Arc<RwLock<()>>,
     memory: Option<Memory>,
     pub extents: Vec<Extent>,
     /// Written since the last confirmed checkpoint, as far as scans have shown.
@@ -41,6 +50,11 @@ pub struct Tracker {
 impl Tracker {
     pub fn revoke(&mut self) {
         self.ticket = 0;
+        drop(self.copying.write());
+    }
+
+    fn memory_for(&self, ticket: u64) -> Result<Memory, CalledOff> {
+        self.memory().filter(|_| self.ticket == ticket).ok_or(CalledOff)
     }
 
     pub fn memory(&self) -> Option<Memory> {
@@ -49,7 +63,8 @@ impl Tracker {
 
     /// Nothing may touch the thread's addresses any more, since another copy may be given them.
     pub fn close(&mut self) {
-        (self.ticket, self.memory, self.unloaded) = (0, None, None);
+        self.revoke();
+        (self.memory, self.unloaded) = (None, None);
     }
 
     pub fn attach(&mut self, memory: Memory) {
@@ -82,14 +97,14 @@ pub enum Kind {
 /// What an errand is blocked on.
 pub enum Waiting {
     /// The job's files, after which the worker is asked to prepare these extents.
-    Files(Vec<Extent>, mpsc::Sender<()>),
-    Prepared(mpsc::Sender<()>),
-    Frozen(mpsc::Sender<Capture>),
+    Files(Vec<Extent>, oneshot::Sender<()>),
+    Prepared(oneshot::Sender<()>),
+    Frozen(oneshot::Sender<Capture>),
     /// The next part of the captured record.
-    Part(mpsc::Sender<Bytes>),
-    Intent(mpsc::Sender<()>),
+    Part(oneshot::Sender<Bytes>),
+    Intent(oneshot::Sender<()>),
     /// The worker's word that a landed thread runs.
-    Landing(mpsc::Sender<()>),
+    Landing(oneshot::Sender<()>),
 }
 
 impl Duty {
@@ -106,13 +121,16 @@ impl Duty {
 #[derive(Clone)]
 pub struct Errand {
     pub key: ThreadKey,
+    pub tenant: TenantId,
     /// The thread's job recovered as a whole when this began, so its ranks wait for one another.
     pub is_coupled: bool,
     /// What the thread counted for against its quota then.
     granted_bytes: u64,
     ticket: u64,
     session: Handle,
+    pool: Pool,
     tracker: Arc<Mutex<Tracker>>,
+    copying: Arc<RwLock<()>>,
 }
 
 impl Errand {
@@ -126,40 +144,42 @@ impl Errand {
         });
     }
 
-    pub fn query<T: Send + 'static>(
+    pub async fn query<T: Send + 'static>(
         &self,
         task: impl FnOnce(&mut Session, ThreadKey) -> T + Send + 'static,
     ) -> Result<T, CalledOff> {
-        self.wait(|session, key, answer| drop(answer.send(task(session, key))))
+        self.wait(|session, key, answer| drop(answer.send(task(session, key)))).await
     }
 
-    /// Blocks until whoever `ask` gives the sender to has answered, or has dropped it.
-    pub fn wait<T: Send + 'static>(
+    /// Waits until whoever `ask` gives the sender to has answered, or has dropped it.
+    pub async fn wait<T: Send + 'static>(
         &self,
-        ask: impl FnOnce(&mut Session, ThreadKey, mpsc::Sender<T>) + Send + 'static,
+        ask: impl FnOnce(&mut Session, ThreadKey, oneshot::Sender<T>) + Send + 'static,
     ) -> Result<T, CalledOff> {
-        let (answer, answered) = mpsc::channel();
+        let (answer, answered) = oneshot::channel();
         self.post(move |session, key| ask(session, key, answer));
-        answered.recv().map_err(|_| CalledOff)
+        answered.await.map_err(|_| CalledOff)
     }
 
     /// Has the worker make `extents` ready to be filled.
-    pub fn prepare(&self, extents: Vec<Extent>) -> Result<(), CalledOff> {
+    pub async fn prepare(&self, extents: Vec<Extent>) -> Result<(), CalledOff> {
         self.wait(|session, key, answer| {
             session.await_on(key, Waiting::Files(extents, answer));
             session.prepare_if_asked(key);
         })
+        .await
     }
 
     /// Waits until this node has seen the move's intent in the directory.
-    pub fn await_intent(&self) -> Result<(), CalledOff> {
+    pub async fn await_intent(&self) -> Result<(), CalledOff> {
         self.wait(|session, key, answer| {
             session.await_on(key, Waiting::Intent(answer));
             session.wake_if_intent_recorded(key);
         })
+        .await
     }
 
-    pub fn freeze(&self, purpose: Purpose) -> Result<Capture, CalledOff> {
+    pub async fn freeze(&self, purpose: Purpose) -> Result<Capture, CalledOff> {
         let ticket = self.ticket;
         self.wait(move |session, key, answer| {
             session.await_on(key, Waiting::Frozen(answer));
@@ -169,6 +189,7 @@ impl Errand {
             copy.freezes.push_back((ticket, purpose));
             session.command(key, Command::Freeze(purpose));
         })
+        .await
     }
 
     fn access<T>(
@@ -176,11 +197,30 @@ impl Errand {
         access: impl FnOnce(&mut Tracker, &Memory) -> std::io::Result<T>,
     ) -> Result<T, CalledOff> {
         let mut tracker = self.tracker.lock();
-        let memory =
-            tracker.memory.clone().filter(|_| tracker.ticket == self.ticket).ok_or(CalledOff)?;
+        let memory = tracker.memory_for(self.ticket)?;
         let result = access(&mut tracker, &memory);
-        // Handing the lock over lets the session revoke it between two chunks.
+        // Handing the lock over lets the session revoke it between two scans.
         parking_lot::MutexGuard::unlock_fair(tracker);
+        self.judge(result)
+    }
+
+    /// Several kernel threads may copy different pages of one thread at once.
+    fn copy(
+        &self,
+        changed: &PageSet,
+        copy: impl FnOnce(&Memory) -> std::io::Result<()>,
+    ) -> Result<(), CalledOff> {
+        let tracker = self.tracker.lock();
+        let (memory, _copying) = (tracker.memory_for(self.ticket)?, self.copying.read());
+        let own: PageSet = tracker.extents.iter().map(|extent| extent.range()).collect();
+        drop(tracker);
+        self.judge(match changed.difference(&own).is_empty() {
+            true => copy(&memory),
+            false => Err(std::io::Error::other("pages lie outside its extents")),
+        })
+    }
+
+    fn judge<T>(&self, result: std::io::Result<T>) -> Result<T, CalledOff> {
         result.map_err(|error| {
             tracing::warn!("cannot reach the memory of thread {}: {error}", self.key);
             self.post(Session::note_refusal);
@@ -194,12 +234,12 @@ impl Errand {
 
     /// A worker can make the kernel list pages that take no memory. They would take room on disks and
     /// on other nodes, so one that shows more than its thread was granted is killed.
-    pub fn scan(&self) -> Result<Scan, CalledOff> {
+    pub async fn scan(&self) -> Result<Scan, CalledOff> {
         let scan = self.scan_unchecked()?;
         let bytes = scan.present.bytes();
         let is_believed = scan.has_zeros
             || is_within_charge(bytes, self.granted_bytes)
-            || self.query(move |session, key| session.believes_pages(key, bytes))?;
+            || self.query(move |session, key| session.believes_pages(key, bytes)).await?;
         if is_believed { Ok(scan) } else { Err(CalledOff) }
     }
 
@@ -233,72 +273,70 @@ impl Errand {
     }
 
     /// Reads one chunk into the front of `buffer`.
-    pub fn read<'a>(&self, pages: &PageSet, buffer: &'a mut [u8]) -> Result<&'a [u8], CalledOff> {
-        let lazy = self.access(|tracker, _| Ok(tracker.unloaded.as_ref().map(Unloaded::target)))?;
-        lazy.map_or(Ok(()), |target| target.load(pages, buffer))?;
+    pub async fn read<'a>(
+        &self,
+        pages: &PageSet,
+        buffer: &'a mut [u8],
+    ) -> Result<&'a [u8], CalledOff> {
+        self.load(pages).await?;
         let bytes = &mut buffer[..pages.bytes() as usize];
-        self.access(|_, memory| memory.read(pages, bytes))?;
+        self.read_loaded(pages, bytes)?;
         Ok(bytes)
     }
 
     /// Reads each set of pages into its buffer. The thread is stopped meanwhile, so many chunks are
     /// shared out among kernel threads.
-    pub fn read_each(&self, chunks: &mut [(PageSet, Vec<u8>)]) -> Result<(), CalledOff> {
-        /// A small machine has no core to spare for a second.
-        static READERS: LazyLock<usize> = LazyLock::new(|| {
-            std::thread::available_parallelism().map_or(1, |cores| (cores.get() / 4).clamp(1, 4))
-        });
+    pub async fn read_each(&self, mut chunks: Vec<Chunk>) -> Result<Vec<Chunk>, CalledOff> {
         const CHUNKS_OF_A_READER: usize = ((8 << 20) / CHUNK_BYTES) as usize;
-        let lazy = self.access(|tracker, _| Ok(tracker.unloaded.as_ref().map(Unloaded::target)))?;
-        if let Some(target) = lazy {
-            chunks.iter_mut().try_for_each(|(pages, buffer)| target.load(pages, buffer))?;
+        for (pages, _) in &chunks {
+            self.load(pages).await?;
         }
-        chunks.chunks_mut(*READERS * CHUNKS_OF_A_READER).try_for_each(|batch| {
-            self.access(|_, memory| {
-                let read = |part: &mut [(PageSet, Vec<u8>)]| {
-                    part.iter_mut().try_for_each(|(pages, buffer)| memory.read(pages, buffer))
-                };
-                let (own, rest) = batch.split_at_mut(CHUNKS_OF_A_READER.min(batch.len()));
-                std::thread::scope(|scope| {
-                    let start =
-                        |part| std::thread::Builder::new().spawn_scoped(scope, move || read(part));
-                    let others: Result<Vec<_>, _> =
-                        rest.chunks_mut(CHUNKS_OF_A_READER).map(start).collect();
-                    read(own)?;
-                    others?.into_iter().try_for_each(|it| it.join().expect("it does not panic"))
-                })
-            })
-        })
+        let read = |errand: &Self, mut part: Vec<Chunk>| {
+            part.iter_mut().try_for_each(|(pages, bytes)| errand.read_loaded(pages, bytes))?;
+            Ok(part)
+        };
+        if chunks.len() <= CHUNKS_OF_A_READER {
+            return read(self, chunks);
+        }
+        // A small machine has no core to spare for a second.
+        let readers = (self.pool.width() / 4).clamp(1, 4);
+        let each = chunks.len().div_ceil(readers).max(CHUNKS_OF_A_READER);
+        let parts = (0..chunks.len().div_ceil(each)).map(|_| {
+            let (errand, part) = (self.clone(), chunks.drain(..each.min(chunks.len())).collect());
+            self.pool.blocking(self.tenant, move || read(&errand, part))
+        });
+        Ok(try_join_all(parts).await?.into_iter().flatten().collect())
+    }
+
+    /// Brings in those of `pages` that are still only on this node's disk.
+    async fn load(&self, pages: &PageSet) -> Result<(), CalledOff> {
+        let lacks_some = |it: &&Unloaded| !pages.intersection(&it.pages).is_empty();
+        let target = self.tracker.lock().unloaded.as_ref().filter(lacks_some).map(Unloaded::target);
+        let Some(target) = target else { return Ok(()) };
+        let pages = pages.clone();
+        self.pool.blocking(self.tenant, move || target.load(&pages, &mut chunk_buffer())).await
+    }
+
+    /// The thread may have given up their extent since they were scanned.
+    fn read_loaded(&self, pages: &PageSet, bytes: &mut [u8]) -> Result<(), CalledOff> {
+        self.copy(&PageSet::default(), |memory| memory.read(pages, bytes))
     }
 
     /// For a thread that is prepared, and has not landed.
     pub fn fill(&self, pages: &PageSet, bytes: &[u8]) -> Result<(), CalledOff> {
-        self.access_own(pages, |memory| memory.fill(pages, bytes))
+        self.copy(pages, |memory| memory.fill(pages, bytes))
     }
 
     /// For a thread that has landed without these pages.
     pub fn fill_missing(&self, pages: &PageSet, bytes: &[u8]) -> Result<(), CalledOff> {
-        self.access_own(pages, |memory| memory.fill_missing(pages, bytes))
-    }
-
-    fn access_own(
-        &self,
-        pages: &PageSet,
-        access: impl FnOnce(&Memory) -> std::io::Result<()>,
-    ) -> Result<(), CalledOff> {
-        self.access(|tracker, memory| {
-            let own: PageSet = tracker.extents.iter().map(|extent| extent.range()).collect();
-            if !pages.difference(&own).is_empty() {
-                return Err(std::io::Error::other("pages lie outside its extents"));
-            }
-            access(memory)
-        })
+        self.copy(pages, |memory| memory.fill_missing(pages, bytes))
     }
 }
 
 impl Session {
     pub fn begin_errand(&mut self, key: ThreadKey, kind: Kind) -> Errand {
         let (ticket, session) = (self.serial(), self.handle.clone());
+        let (tenant, pool) = (self.hosted(key.job).job.tenant, self.node.pool.clone());
         let Resident { entry, copy, .. } = self.thread(key);
         let is_coupled = entry.as_ref().is_some_and(|entry| entry.committed().is_some());
         assert!(copy.duty.is_none(), "a thread has one errand at a time");
@@ -306,7 +344,8 @@ impl Session {
             Some(Duty { ticket, kind, waiting: None, import: Import::Idle, wait: Wait::default() });
         copy.tracker.lock().ticket = ticket;
         let granted_bytes = copy.quota_bytes();
-        Errand { key, is_coupled, granted_bytes, ticket, session, tracker: copy.tracker.clone() }
+        let (tracker, copying) = (copy.tracker.clone(), copy.tracker.lock().copying.clone());
+        Errand { key, tenant, is_coupled, granted_bytes, ticket, session, pool, tracker, copying }
     }
 
     /// Ends or calls off the thread's errand, and lets the thread run if the errand had stopped it.

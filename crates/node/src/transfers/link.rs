@@ -4,7 +4,9 @@
 //! Whatever disturbs such a probe can only lower its result, so the best of the last few is used.
 
 use crate::Node;
+use crate::transfers::buffers::chunk_buffer;
 use crate::transfers::streams::Opening;
+use futures::future::join_all;
 use rand::seq::IteratorRandom;
 use std::collections::VecDeque;
 use std::io;
@@ -13,9 +15,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::TenantId;
 use tidewater_transport::{BulkReader, BulkWriter, Class, Flow, measure_link};
-use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+const FLOW: Flow = Flow { tenant: TenantId(0), weight: 1.0, class: Class::Background };
 const MOST_PEERS: usize = 4;
 /// So many probes are made at first, and the best of so many counts from then on.
 const PROBES: usize = 3;
@@ -45,10 +47,10 @@ pub async fn keep_measuring(node: Arc<Node>) {
         pause = SOON;
         let Some(peers) = choose_peers(&node).await else { continue };
         let prober = node.clone();
-        match spawn_blocking(move || probe(&prober, &peers)).await {
-            Ok(Ok(Some(bits))) => results.push_back(bits),
-            Ok(Ok(None)) => failures += 1,
-            _ => continue,
+        match node.pool.run(FLOW, async move || probe(&prober, &peers).await).await {
+            Ok(Some(bits)) => results.push_back(bits),
+            Ok(None) => failures += 1,
+            Err(_) => continue,
         }
         if results.len() > PROBES {
             results.pop_front();
@@ -76,14 +78,14 @@ async fn choose_peers(node: &Node) -> Option<Vec<String>> {
 }
 
 /// It fails if other streams were in the way.
-fn probe(node: &Node, peers: &[String]) -> io::Result<Option<u64>> {
-    let flow = Flow { tenant: TenantId::default(), weight: 1.0, class: Class::Background };
-    let ask = |address: &String| {
-        let (mut writer, mut reader) = node.endpoint.open(address, flow).ok()?.split();
-        writer.send(&Opening::Probe).and_then(|()| writer.flush()).ok()?;
-        reader.recv().is_ok_and(|is_free: bool| is_free).then_some(writer)
+async fn probe(node: &Node, peers: &[String]) -> io::Result<Option<u64>> {
+    let ask = async |address: &String| {
+        let (mut writer, mut reader) = node.endpoint.open(address, FLOW).await.ok()?.split();
+        writer.send(&Opening::Probe).await.ok()?;
+        writer.flush().await.ok()?;
+        reader.recv().await.is_ok_and(|is_free: bool| is_free).then_some(writer)
     };
-    let writers = Vec::from_iter(peers.iter().filter_map(ask));
+    let writers = Vec::from_iter(join_all(peers.iter().map(ask)).await.into_iter().flatten());
     let is_alone = |own_streams| match node.endpoint.open_streams() <= own_streams {
         true => Ok(()),
         false => Err(io::Error::other("the link is in use")),
@@ -92,13 +94,17 @@ fn probe(node: &Node, peers: &[String]) -> io::Result<Option<u64>> {
         return Err(io::Error::other("most of the peers are busy"));
     }
     is_alone(writers.len())?;
-    let measured = measure_link(writers)?;
+    let measured = measure_link(writers).await?;
     is_alone(0).map(|()| measured)
 }
 
 /// Takes another node's filler, unless this node has other streams open.
-pub fn absorb(node: &Node, mut writer: BulkWriter, mut reader: BulkReader) -> io::Result<()> {
-    writer.send(&(node.endpoint.open_streams() == 1))?;
-    writer.finish()?;
-    io::copy(&mut io::BufReader::with_capacity(256 << 10, &mut reader), &mut io::sink()).map(drop)
+pub async fn absorb(node: &Node, mut writer: BulkWriter, mut reader: BulkReader) -> io::Result<()> {
+    writer.send(&(node.endpoint.open_streams() == 1)).await?;
+    writer.finish().await?;
+    let mut filler = chunk_buffer();
+    while reader.read(&mut filler).await? > 0 {
+        tokio::task::yield_now().await;
+    }
+    Ok(())
 }

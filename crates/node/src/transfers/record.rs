@@ -30,19 +30,21 @@ impl Import {
 
 impl Errand {
     /// Shows `sink` every part of the latest capture's record but the last, and returns that one.
-    pub fn stream_record<E: From<CalledOff>>(
+    pub async fn stream_record<E: From<CalledOff>>(
         &self,
         first: Bytes,
         mut left_bytes: u64,
-        mut sink: impl FnMut(Bytes) -> Result<(), E>,
+        mut sink: impl AsyncFnMut(Bytes) -> Result<(), E>,
     ) -> Result<Bytes, E> {
         let mut part = first;
         while left_bytes > 0 {
-            sink(part)?;
-            part = self.wait(|session, key, answer| {
-                session.await_on(key, Waiting::Part(answer));
-                session.pass_part_on(key);
-            })?;
+            sink(part).await?;
+            part = self
+                .wait(|session, key, answer| {
+                    session.await_on(key, Waiting::Part(answer));
+                    session.pass_part_on(key);
+                })
+                .await?;
             left_bytes -= part.len() as u64;
         }
         Ok(part)

@@ -5,13 +5,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::time::Duration;
-use tidewater_model::{Epoch, Extent, Job, NodeId, PageSet, TenantId, ThreadId, ThreadKey};
+use tidewater_model::{Epoch, Extent, Job, JobId, NodeId, PageSet, TenantId, ThreadId, ThreadKey};
 use tidewater_protocol::chain::{Refusal, Save, Stamp, Summary};
 use tidewater_protocol::durability::History;
 use tidewater_protocol::entry::{Holder, Seat};
 use tidewater_protocol::lineage::Position;
-use tidewater_storage::Block;
-use tidewater_transport::BulkReader;
+use tidewater_transport::{BulkReader, BulkWriter};
 
 /// The first frame of every stream.
 #[derive(Serialize, Deserialize)]
@@ -28,6 +27,15 @@ pub enum Opening {
     Probe,
     /// Each is answered by that part of the chain's log, as `Option<Bytes>` like a record's parts.
     FetchLogs(Vec<(ThreadKey, Summary)>),
+    /// [`Stripe`]s follow, of threads that the sender has offered down a lane.
+    Stripe(JobId),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Stripe {
+    Pages(OfferId, PageSet),
+    /// Answered by `()` once all the pages before it are in place.
+    Sync,
 }
 
 /// Names one attempt to move a thread. A thread may be offered on a lane again while answers to its
@@ -50,6 +58,8 @@ pub enum Shipment {
     Release(OfferId, Box<Release>),
     /// There will be no release, or no more pages after it.
     Withdraw(OfferId),
+    /// Answered by `Synced`, with this number, once all the pages before it are in place.
+    Sync(u64),
     End,
 }
 
@@ -63,6 +73,8 @@ pub struct Offer {
     pub history: History,
     /// Pages that have not changed since `history.base`, if the destination holds that checkpoint.
     pub unchanged: PageSet,
+    /// Someone waits for it to be gone, so it should not wait long for the destination's disk.
+    pub is_urgent: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -105,7 +117,10 @@ pub enum Receipt {
         post_copy: bool,
     },
     /// Those of the unchanged pages that the destination has on its disk, and need not be sent.
+    /// If there are any, `Preloaded` follows.
     Held(OfferId, PageSet),
+    /// As many of them are in memory as are worth waiting for.
+    Preloaded(OfferId),
     /// Whether the turn that was asked for is given.
     Turn(OfferId, bool),
     /// With a reason if trying again will not help.
@@ -113,10 +128,11 @@ pub enum Receipt {
     Landed(OfferId),
     /// The thread waits for the page at this address.
     Fault(OfferId, u64),
+    Synced(u64),
     End,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Deposit {
     /// Abandons any checkpoint that was begun and not finished.
     Begin(ThreadKey, Save),
@@ -149,12 +165,27 @@ impl Head {
     }
 }
 
-pub fn chunk_buffer() -> Block {
-    Block::zeroed(CHUNK_BYTES as usize)
+/// Sends a frame that names pages, and then their bytes.
+pub async fn write_pages(
+    writer: &mut BulkWriter,
+    frame: &impl Serialize,
+    bytes: &[u8],
+) -> io::Result<()> {
+    writer.send(frame).await?;
+    writer.write_all(bytes).await?;
+    give_way_after(bytes).await;
+    Ok(())
+}
+
+/// A stream that never has to wait would keep its kernel thread from the others.
+async fn give_way_after(bytes: &[u8]) {
+    if bytes.len() as u64 >= CHUNK_BYTES / 2 {
+        tokio::task::yield_now().await;
+    }
 }
 
 /// Reads the bytes that follow a frame into the front of `buffer`.
-pub fn read_pages<'a>(
+pub async fn read_pages<'a>(
     reader: &mut BulkReader,
     pages: &PageSet,
     buffer: &'a mut [u8],
@@ -162,7 +193,8 @@ pub fn read_pages<'a>(
     let bytes = buffer
         .get_mut(..pages.bytes() as usize)
         .ok_or_else(|| io::Error::other("a chunk is too large"))?;
-    reader.read_exact(bytes)?;
+    give_way_after(bytes).await;
+    reader.read_exact(bytes).await?;
     Ok(bytes)
 }
 
@@ -172,6 +204,7 @@ fn released_format_on_the_wire() {
     tidewater_schema::Format::default()
         .root::<Opening>("Opening")
         .root::<Shipment>("Shipment")
+        .root::<Stripe>("Stripe")
         .root::<Receipt>("Receipt")
         .root::<Deposit>("Deposit")
         .root::<Head>("Head")

@@ -24,6 +24,10 @@ impl Batch {
         Self { route, refusal, waiting, waiting_bytes, ready, passed_over, windows }
     }
 
+    pub fn len(&self) -> usize {
+        self.waiting.len() + self.windows.iter().map(BTreeMap::len).sum::<usize>()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.threads().next().is_none()
     }

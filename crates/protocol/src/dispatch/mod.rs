@@ -142,6 +142,13 @@ impl Dispatcher {
         Some(self.batches[self.batch_of.get(&key)?].route)
     }
 
+    /// Whether a user ordered the thread's move, or nearly all of its job's `threads` here are to go.
+    pub fn is_urgent(&self, key: ThreadKey, threads: usize) -> bool {
+        let of_its_job = self.batches.values().filter(|batch| batch.route.job == key.job);
+        let leaving: usize = of_its_job.map(Batch::len).sum();
+        leaving >= threads - threads / 10 || self.route(key).is_some_and(|it| it.order.is_none())
+    }
+
     /// The thread may have become free to go.
     pub fn wake(&mut self, key: ThreadKey) {
         if let Some((id, batch)) = self.batch(key)

@@ -1,6 +1,6 @@
 //! The transport against plain TCP, unshaped.
 
-use crate::{cpu_seconds, machine::Machine, percentile};
+use crate::{block_on, cpu_seconds, machine::Machine, percentile};
 use rustls::{ClientConnection, ServerConnection, StreamOwned};
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -30,7 +30,7 @@ pub fn run() {
             copy("rustls", streams, || copy_through_rustls(&authority));
             copy("bulk", streams, || {
                 let flow = Flow { tenant: TenantId(0), weight: 1.0, class: Class::Move };
-                fill(&mut Halves(a.endpoint.open(&b.address, flow).unwrap().split()));
+                fill(&mut Halves(block_on(a.endpoint.open(&b.address, flow)).unwrap().split()));
             });
         }
         report("plain TCP", tcp_round_trips());
@@ -63,17 +63,17 @@ struct Halves((BulkWriter, BulkReader));
 
 impl Read for Halves {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        self.0.1.read(into)
+        block_on(self.0.1.read(into))
     }
 }
 
 impl Write for Halves {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.0.write(bytes)
+        block_on(self.0.0.write_all(bytes)).map(|()| bytes.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.0.0.flush()
+        block_on(self.0.0.flush())
     }
 }
 

@@ -21,6 +21,13 @@ fn main() {
     }
 }
 
+/// Each stream has a kernel thread to itself here, and waits on that thread's runtime.
+fn block_on<T>(future: impl Future<Output = T>) -> T {
+    use tokio::runtime::{Builder, Runtime};
+    thread_local!(static RUNTIME: Runtime = Builder::new_current_thread().enable_all().build().unwrap());
+    RUNTIME.with(|runtime| runtime.block_on(future))
+}
+
 /// Of this whole process, the kernel's part included.
 fn cpu_seconds() -> f64 {
     let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);

@@ -1,7 +1,6 @@
 //! Bulk across links that the kernel shapes, while a bystander calls across the busiest one.
 
-use crate::{cpu_seconds, machine::Machine, percentile};
-use std::io::Read;
+use crate::{block_on, cpu_seconds, machine::Machine, percentile};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::Arc;
@@ -98,7 +97,7 @@ fn measure(lanes: &[Lane], options: &Options, link_bytes_per_s: f64) {
     let stop = Arc::new(AtomicBool::new(false));
     let machine = |n| {
         let (received, stop) = (received.clone(), stop.clone());
-        let receive = move |stream| _ = receive(stream, &received, &stop);
+        let receive = move |stream| _ = block_on(receive(stream, &received, &stop));
         let (namespace, ip) = (format!("m{n}"), format!("10.0.0.1{n}"));
         Machine::start(&authority, Some(namespace), &ip, options.clone(), receive)
     };
@@ -112,8 +111,8 @@ fn measure(lanes: &[Lane], options: &Options, link_bytes_per_s: f64) {
             let rate = lane.reader_part * link_bytes_per_s;
             scope.spawn(move || {
                 while !stop.load(Relaxed) {
-                    let stream = from.endpoint.open(&to.address, lane.flow).unwrap();
-                    let sent = send(stream, (number, rate), lane.stream_bytes, stop);
+                    let stream = block_on(from.endpoint.open(&to.address, lane.flow)).unwrap();
+                    let sent = block_on(send(stream, (number, rate), lane.stream_bytes, stop));
                     assert!(sent.is_ok() || stop.load(Relaxed), "{sent:?}");
                 }
             });
@@ -137,27 +136,31 @@ fn measure(lanes: &[Lane], options: &Options, link_bytes_per_s: f64) {
     println!("{full:5.1}%  {cpu:8.2}  {quiet:>16}  {busy:>15}  {}", each.join(" "));
 }
 
-fn send(
+async fn send(
     stream: BulkStream,
     header: (usize, f64),
     bytes: usize,
     stop: &AtomicBool,
 ) -> std::io::Result<()> {
     let (mut writer, mut reader) = stream.split();
-    writer.send(&header)?;
+    writer.send(&header).await?;
     let piece = vec![7; PIECE_BYTES];
     for _ in (0..bytes / PIECE_BYTES).take_while(|_| !stop.load(Relaxed)) {
-        writer.write_all(&piece)?;
+        writer.write_all(&piece).await?;
     }
-    writer.finish()?;
-    reader.at_end().map(drop)
+    writer.finish().await?;
+    reader.at_end().await.map(drop)
 }
 
-fn receive(stream: BulkStream, received: &[AtomicU64], stop: &AtomicBool) -> std::io::Result<()> {
+async fn receive(
+    stream: BulkStream,
+    received: &[AtomicU64],
+    stop: &AtomicBool,
+) -> std::io::Result<()> {
     let (writer, mut reader) = stream.split();
-    let (lane, rate): (usize, f64) = reader.recv()?;
+    let (lane, rate): (usize, f64) = reader.recv().await?;
     let (mut piece, began, mut total) = (vec![0; PIECE_BYTES], Instant::now(), 0);
-    while let bytes @ 1.. = reader.read(&mut piece)? {
+    while let bytes @ 1.. = reader.read(&mut piece).await? {
         if stop.load(Relaxed) {
             return Ok(());
         }
@@ -165,7 +168,7 @@ fn receive(stream: BulkStream, received: &[AtomicU64], stop: &AtomicBool) -> std
         total += bytes;
         thread::sleep(Duration::from_secs_f64(total as f64 / rate).saturating_sub(began.elapsed()));
     }
-    writer.finish()
+    writer.finish().await
 }
 
 /// Calls once a millisecond, whether or not earlier calls have been answered.

@@ -1,4 +1,4 @@
-//! Bulk streams: blocking byte streams for pages and checkpoints, one to a connection at a time.
+//! Bulk streams: byte streams for pages and checkpoints, one to a connection at a time.
 //!
 //! ```text
 //! dialler:   | Flow | bytes ... | end |     | Flow | bytes ... | end |
@@ -7,7 +7,7 @@
 //!
 //! An end is an empty TLS record. Once both ends have passed, the connection is used again.
 //!
-//! A thread that is blocked on a stream cannot tell a slow peer from a dead one, and a stream that
+//! A task that waits on a stream cannot tell a slow peer from a dead one, and a stream that
 //! is full cannot carry news. So each pair of endpoints also keeps a *tether*: a small connection,
 //! tended by their background threads, which carries the bargaining over [rates](crate::pace), and
 //! whose failure breaks all their streams.
@@ -45,7 +45,7 @@ pub struct Urge {
     pub hurried: bool,
 }
 
-/// Makes streams hurried from any thread, even while their writers are blocked.
+/// Makes streams hurried from any thread, even while their writers wait.
 #[derive(Clone, Debug, Default)]
 pub struct Hurry(Arc<AtomicBool>);
 

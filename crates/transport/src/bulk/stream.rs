@@ -3,7 +3,7 @@
 //! Each byte is copied once on each side, between the caller's buffer and the one in which it is
 //! encrypted or decrypted.
 
-use super::connection::{Connection, Socket};
+use super::connection::{Connection, Io, Socket};
 use super::tether::Tether;
 use super::{Flow, Hurry, Streams, Urge};
 use crate::Identity;
@@ -11,7 +11,7 @@ use crate::error::invalid_data;
 use crate::tls::{Draft, Opener, Sealer};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::net::Shutdown;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
@@ -19,7 +19,7 @@ use std::sync::{Arc, Weak};
 /// Large enough to make system calls cheap, and small enough to stay in a core's own cache.
 const WRITE_BYTES: usize = 256 << 10;
 
-/// A blocking byte stream in each direction.
+/// A byte stream in each direction. It must stay within the life of the first runtime that it waits on.
 ///
 /// A peer that is dead, paused or cut off fails reads and writes within about three seconds.
 /// A peer that is merely slow never does.
@@ -32,7 +32,7 @@ pub struct BulkStream {
 struct Shared {
     streams: Arc<Streams>,
     tether: Arc<Tether>,
-    socket: Arc<Socket>,
+    io: Io,
     flow: Flow,
     /// Left by a writer that finished.
     sealer: Mutex<Option<Sealer>>,
@@ -41,12 +41,15 @@ struct Shared {
 }
 
 impl Shared {
-    /// Blocks until the kernel has taken all of `wire`.
-    fn transmit(&self, wire: &[u8], is_paced: bool) -> io::Result<()> {
-        let Self { tether, socket, .. } = self;
-        let outcome = match is_paced {
-            true => socket.valve.pass(&socket.tcp, wire, || tether.ask_for_rate(socket, self.flow)),
-            false => (&socket.tcp).write_all(wire),
+    /// Returns once the kernel has taken all of `wire`.
+    async fn transmit(&self, wire: &[u8], is_paced: bool) -> io::Result<()> {
+        let (tether, socket) = (&self.tether, &self.io.socket);
+        let outcome = if is_paced && !wire.is_empty() {
+            let ask = || tether.ask_for_rate(socket, self.flow);
+            let passage = socket.valve.admit(wire.len(), ask).await;
+            self.io.send(wire, passage.burst_bytes).await
+        } else {
+            self.io.send(wire, None).await
         };
         socket.check().and(outcome)
     }
@@ -57,9 +60,9 @@ impl Drop for Shared {
         self.streams.open_count.fetch_sub(1, Relaxed);
         if let Some(sealer) = self.sealer.get_mut().take()
             && let Some((opener, peer_finished)) = self.opener.get_mut().take()
-            && self.socket.check().is_ok()
+            && self.io.socket.check().is_ok()
         {
-            let connection = Connection { socket: self.socket.clone(), sealer, opener };
+            let connection = Connection { socket: self.io.socket.clone(), sealer, opener };
             self.streams.recycle(self.tether.clone(), connection, peer_finished);
         }
     }
@@ -75,8 +78,14 @@ impl BulkStream {
         let (left_sealer, left_opener) = Default::default();
         let is_paced = tether.is_paced();
         streams.open_count.fetch_add(1, Relaxed);
-        let shared =
-            Shared { streams, tether, socket, flow, sealer: left_sealer, opener: left_opener };
+        let shared = Shared {
+            streams,
+            tether,
+            io: Io::new(socket),
+            flow,
+            sealer: left_sealer,
+            opener: left_opener,
+        };
         let shared = Arc::new(shared);
         let reader = BulkReader { shared: shared.clone(), opener: Some(opener), ended: false };
         let writer =
@@ -85,9 +94,9 @@ impl BulkStream {
     }
 
     /// Sends the record that starts a stream.
-    pub(super) fn announce(&mut self) -> io::Result<()> {
-        self.writer.write_all(&postcard::to_stdvec(&self.flow()).map_err(invalid_data)?)?;
-        self.writer.flush()
+    pub(super) async fn announce(&mut self) -> io::Result<()> {
+        self.writer.write_all(&postcard::to_stdvec(&self.flow()).map_err(invalid_data)?).await?;
+        self.writer.flush().await
     }
 
     pub fn flow(&self) -> Flow {
@@ -95,7 +104,7 @@ impl BulkStream {
     }
 
     pub fn peer(&self) -> &Identity {
-        &self.writer.shared.socket.peer
+        &self.writer.shared.io.socket.peer
     }
 
     pub fn abort_handle(&self) -> Abort {
@@ -107,8 +116,8 @@ impl BulkStream {
     }
 
     /// See [`BulkWriter::finish`].
-    pub fn finish(self) -> io::Result<()> {
-        self.writer.finish()
+    pub async fn finish(self) -> io::Result<()> {
+        self.writer.finish().await
     }
 }
 
@@ -119,7 +128,7 @@ pub struct Abort(Weak<Shared>);
 impl Abort {
     pub fn abort(&self) {
         if let Some(shared) = self.0.upgrade() {
-            shared.socket.break_off(io::ErrorKind::ConnectionAborted, "the stream was aborted");
+            shared.io.socket.break_off(io::ErrorKind::ConnectionAborted, "the stream was aborted");
         }
     }
 }
@@ -138,17 +147,17 @@ pub struct BulkWriter {
 
 impl BulkWriter {
     /// Writes a message, for [`BulkReader::recv`].
-    pub fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
+    pub async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
         let bytes = postcard::to_stdvec(message).map_err(invalid_data)?;
         // A thread's record holds its mail, so it can be far larger than any notice.
         let length = u32::try_from(bytes.len()).map_err(|_| {
             invalid_data(format!("a message of {} bytes is over the limit of 4 GiB", bytes.len()))
         })?;
-        self.write_all(&length.to_le_bytes())?;
-        self.write_all(&bytes)
+        self.write_all(&length.to_le_bytes()).await?;
+        self.write_all(&bytes).await
     }
 
-    pub fn write_all(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+    pub async fn write_all(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         while !bytes.is_empty() {
             let draft = self.draft.get_or_insert_with(|| Draft::begin(&mut self.wire));
             let room = draft.room(&self.wire);
@@ -158,7 +167,7 @@ impl BulkWriter {
             if now.len() == room {
                 self.seal();
                 if self.wire.len() >= WRITE_BYTES {
-                    self.flush()?;
+                    self.flush().await?;
                 }
             }
         }
@@ -170,12 +179,12 @@ impl BulkWriter {
         // Each change is bargained over, so only the first few bits are kept.
         let fine_bits = urge.backlog_bytes.checked_ilog2().unwrap_or(0).saturating_sub(2);
         urge.backlog_bytes = urge.backlog_bytes >> fine_bits << fine_bits;
-        self.shared.socket.urge.lock().0 = urge;
+        self.shared.io.socket.urge.lock().0 = urge;
     }
 
     /// The stream is hurried from when `hurry` is raised.
     pub fn hurry_on(&self, hurry: Hurry) {
-        self.shared.socket.urge.lock().1 = hurry;
+        self.shared.io.socket.urge.lock().1 = hurry;
     }
 
     pub(crate) fn stop_pacing(&mut self) {
@@ -183,24 +192,24 @@ impl BulkWriter {
     }
 
     pub(crate) fn socket(&self) -> Arc<Socket> {
-        self.shared.socket.clone()
+        self.shared.io.socket.clone()
     }
 
     /// Hands everything written to the kernel.
-    pub fn flush(&mut self) -> io::Result<()> {
+    pub async fn flush(&mut self) -> io::Result<()> {
         self.seal();
-        let outcome = self.shared.transmit(&self.wire, self.is_paced);
+        let outcome = self.shared.transmit(&self.wire, self.is_paced).await;
         self.wire.clear();
         outcome
     }
 
     /// Flushes and ends this direction, without waiting for the peer. The connection is used again
     /// once both ends have finished and dropped their readers.
-    pub fn finish(mut self) -> io::Result<()> {
+    pub async fn finish(mut self) -> io::Result<()> {
         self.seal();
         self.draft = Some(Draft::begin(&mut self.wire));
-        self.flush()?;
-        *self.shared.socket.urge.lock() = Default::default();
+        self.flush().await?;
+        *self.shared.io.socket.urge.lock() = Default::default();
         *self.shared.sealer.lock() = self.sealer.take();
         Ok(())
     }
@@ -216,20 +225,10 @@ impl BulkWriter {
     }
 }
 
-impl Write for BulkWriter {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.write_all(bytes).map(|()| bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.flush()
-    }
-}
-
 impl Drop for BulkWriter {
     fn drop(&mut self) {
         if self.sealer.is_some() {
-            let _ = self.shared.socket.tcp.shutdown(Shutdown::Write);
+            let _ = self.shared.io.socket.tcp.shutdown(Shutdown::Write);
         }
     }
 }
@@ -243,20 +242,20 @@ pub struct BulkReader {
 
 impl BulkReader {
     /// Reads a message that [`BulkWriter::send`] wrote.
-    pub fn recv<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+    pub async fn recv<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         let mut length = [0; 4];
-        self.read_exact(&mut length)?;
+        self.read_exact(&mut length).await?;
         let length = u32::from_le_bytes(length) as usize;
         // Zeroed memory is not resident until it is written, so a false length costs nothing.
         let mut bytes = vec![0; length];
-        self.read_exact(&mut bytes)?;
+        self.read_exact(&mut bytes).await?;
         postcard::from_bytes(&bytes).map_err(invalid_data)
     }
 
     /// Fails with `UnexpectedEof` if the peer finishes or closes first.
-    pub fn read_exact(&mut self, mut into: &mut [u8]) -> io::Result<()> {
+    pub async fn read_exact(&mut self, mut into: &mut [u8]) -> io::Result<()> {
         while !into.is_empty() {
-            match self.read_some(into.len(), into)? {
+            match self.read_some(into.len(), into).await? {
                 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
                 bytes => into = &mut into[bytes..],
             }
@@ -264,41 +263,40 @@ impl BulkReader {
         Ok(())
     }
 
+    /// Returns 0 once the peer has finished.
+    pub async fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        self.read_some(1, into).await
+    }
+
     /// Waits for the next byte, and says whether the peer finished instead.
-    pub fn at_end(&mut self) -> io::Result<bool> {
-        Ok(self.fill(1)?.plaintext().is_empty())
+    pub async fn at_end(&mut self) -> io::Result<bool> {
+        Ok(self.fill(1).await?.plaintext().is_empty())
     }
 
     pub fn abort_handle(&self) -> Abort {
         Abort(Arc::downgrade(&self.shared))
     }
 
-    fn read_some(&mut self, needed_bytes: usize, into: &mut [u8]) -> io::Result<usize> {
-        let opener = self.fill(needed_bytes)?;
+    async fn read_some(&mut self, needed_bytes: usize, into: &mut [u8]) -> io::Result<usize> {
+        let opener = self.fill(needed_bytes).await?;
         let bytes = opener.plaintext().read(into)?;
         opener.consume(bytes);
         Ok(bytes)
     }
 
     /// Leaves the opener with no plaintext only if the peer has finished.
-    fn fill(&mut self, needed_bytes: usize) -> io::Result<&mut Opener> {
-        let socket = &self.shared.socket;
+    async fn fill(&mut self, needed_bytes: usize) -> io::Result<&mut Opener> {
+        let socket = &self.shared.io.socket;
         let opener = self.opener.as_mut().expect("taken only on drop");
         socket.check()?;
         if !self.ended && opener.plaintext().is_empty() {
             let forged = |error: &io::Error| socket.break_off(error.kind(), &error.to_string());
             while !opener.open_next().inspect_err(forged)? {
-                socket.receive(opener, needed_bytes)?;
+                self.shared.io.receive(opener, needed_bytes).await?;
             }
             self.ended = opener.plaintext().is_empty();
         }
         Ok(opener)
-    }
-}
-
-impl Read for BulkReader {
-    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        self.read_some(1, into)
     }
 }
 

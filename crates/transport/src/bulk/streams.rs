@@ -1,6 +1,6 @@
 //! Opens and accepts bulk streams, and looks after their connections between streams.
 //!
-//! Everything `async` here runs on the endpoint's background thread.
+//! All but `open` runs on the endpoint's background thread.
 
 use super::Flow;
 use super::connection::Connection;
@@ -14,8 +14,8 @@ use crate::tls::{self, Channel, Purpose};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
-use std::sync::{Arc, mpsc};
 use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
 
@@ -56,20 +56,19 @@ impl Streams {
         self.dialled.lock().retain(|_, dialling| live(dialling).is_some_and(|it| it.is_paced()));
     }
 
-    pub fn open(self: &Arc<Self>, to: &str, flow: Flow) -> io::Result<BulkStream> {
+    pub async fn open(self: &Arc<Self>, to: &str, flow: Flow) -> io::Result<BulkStream> {
         let known = self.dialled.lock().get(to).and_then(live);
         let spare = known.and_then(|tether| Some((tether.take_spare()?, tether)));
         let (connection, tether) = match spare {
             Some(spare) => spare,
             None => {
-                let (sender, dialled) = mpsc::sync_channel(1);
                 let (streams, to) = (self.clone(), to.to_owned());
-                self.background.spawn(async move { drop(sender.send(streams.dial(&to).await)) });
-                dialled.recv().map_err(|_| io::Error::other("the endpoint is closed"))??
+                let dialled = self.background.spawn(async move { streams.dial(&to).await });
+                dialled.await.map_err(|_| io::Error::other("the endpoint is closed"))??
             }
         };
         let mut stream = BulkStream::new(self.clone(), tether, connection, flow);
-        stream.announce()?;
+        stream.announce().await?;
         Ok(stream)
     }
 

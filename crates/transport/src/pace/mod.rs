@@ -31,5 +31,5 @@ pub use probe::measure_link;
 
 pub(crate) use meter::Meter;
 pub(crate) use pacer::{Pacer, Pacing};
-pub(crate) use socket::{await_bytes, set_pacing_rate, transferred_bytes};
+pub(crate) use socket::{LowWater, set_pacing_rate, transferred_bytes};
 pub(crate) use valve::Valve;

@@ -6,11 +6,12 @@
 
 use super::socket::{self, Status};
 use crate::bulk::{BulkWriter, Socket};
+use futures::future::join_all;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
+use tokio::time::sleep;
 
 /// Long enough for TCP to reach full speed, and for a token bucket to run dry.
 const WARM_UP: Duration = Duration::from_millis(80);
@@ -24,43 +25,39 @@ const SLACK: f64 = 0.25;
 const MARGIN: f64 = 0.02;
 
 /// Sends filler down all the streams at once, unpaced, and returns their speed in bits a second on the
-/// wire. It blocks. Several peers keep a slow one's link from being taken for this machine's.
-pub fn measure_link(writers: Vec<BulkWriter>) -> io::Result<Option<u64>> {
+/// wire. Several peers keep a slow one's link from being taken for this machine's.
+pub async fn measure_link(writers: Vec<BulkWriter>) -> io::Result<Option<u64>> {
     let sockets = Vec::from_iter(writers.iter().map(BulkWriter::socket));
     let is_over = &AtomicBool::new(false);
-    let flood = |mut writer: BulkWriter| {
+    let flood = async |mut writer: BulkWriter| {
         let filler = vec![0; 256 << 10];
         writer.stop_pacing();
         while !is_over.load(Relaxed) {
-            writer.write_all(&filler)?;
+            writer.write_all(&filler).await?;
+            tokio::task::yield_now().await;
         }
-        writer.finish()
+        writer.finish().await
     };
-    let halves = scope(|scope| {
-        let start = |writer| {
-            std::thread::Builder::new().spawn_scoped(scope, move || flood(writer)).map(drop)
-        };
-        let halves = writers.into_iter().try_for_each(start).map(|()| {
-            sleep(WARM_UP);
-            [(); 2].map(|()| watch(&sockets))
-        });
+    let measure = async {
+        sleep(WARM_UP).await;
+        let halves = [watch(&sockets).await, watch(&sockets).await];
         is_over.store(true, Relaxed);
         halves
-    });
-    let [first, second] = halves?;
+    };
+    let ([first, second], _) = tokio::join!(measure, join_all(writers.into_iter().map(flood)));
     let rates = first?.zip(second?).filter(|(a, b)| (a - b).abs() <= STEADY * a.max(*b));
     Ok(rates.map(|(a, b)| ((a + b) / 2.0 * 8.0 * (1.0 - MARGIN)) as u64).filter(|bits| *bits > 0))
 }
 
 /// The streams' bytes a second, unless something other than the network held one back.
-fn watch(sockets: &[Arc<Socket>]) -> io::Result<Option<f64>> {
+async fn watch(sockets: &[Arc<Socket>]) -> io::Result<Option<f64>> {
     let look = || -> io::Result<Vec<Status>> {
         sockets.iter().map(|socket| socket::status(&socket.tcp)).collect()
     };
     let (before, began) = (look()?, Instant::now());
     let mut starved_looks = 0;
     for _ in 0..LOOKS_PER_HALF {
-        sleep(HALF / LOOKS_PER_HALF);
+        sleep(HALF / LOOKS_PER_HALF).await;
         starved_looks += u32::from(look()?.iter().any(|status| !status.backlogged));
     }
     let (after, elapsed) = (look()?, began.elapsed());
@@ -82,21 +79,18 @@ mod tests {
         let credentials = Authority::generate().unwrap().issue(Role::Controller, "test").unwrap();
         let bind = Endpoint::bind(([127, 0, 0, 1], 0).into(), credentials, Options::default());
         let (endpoint, mut incoming) = bind.await.unwrap();
-        let prober = tokio::task::spawn_blocking(move || {
-            let flow = Flow { tenant: Default::default(), weight: 1.0, class: Class::Background };
-            let (writer, _reader) =
-                endpoint.open(&endpoint.local_addr().to_string(), flow)?.split();
-            socket::set_pacing_rate(&writer.socket().tcp, link_bytes_per_s)?;
-            measure_link(vec![writer])
-        });
+        let flow = Flow { tenant: Default::default(), weight: 1.0, class: Class::Background };
+        let stream = endpoint.open(&endpoint.local_addr().to_string(), flow).await;
+        let (writer, _reader) = stream.unwrap().split();
+        socket::set_pacing_rate(&writer.socket().tcp, link_bytes_per_s).unwrap();
         let Some(Inbound::Stream(stream)) = incoming.recv().await else { panic!("no stream came") };
-        std::thread::spawn(move || {
+        tokio::spawn(async move {
             let (mut reader, mut bytes) = (stream.split().1, vec![0; 256 << 10]);
-            while reader.read_exact(&mut bytes).is_ok() {
-                sleep(rest);
+            while reader.read_exact(&mut bytes).await.is_ok() {
+                sleep(rest).await;
             }
         });
-        prober.await.unwrap().unwrap()
+        measure_link(vec![writer]).await.unwrap()
     }
 
     #[tokio::test]

@@ -57,21 +57,29 @@ pub(crate) fn set_pacing_rate(socket: &TcpStream, payload_bytes_per_s: f64) -> i
     check(unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, from, length) })
 }
 
-/// Sleeps until `bytes` can be read, instead of waking for each of the bursts that bring them. It is
-/// only a hint: it returns sooner if the socket is closed or can hold no more, or after a while.
-pub(crate) fn await_bytes(socket: &TcpStream, bytes: usize) -> io::Result<()> {
-    const PATIENCE_MS: libc::c_int = 100;
-    let fd = socket.as_raw_fd();
-    let wake_at = |bytes: libc::c_int| {
-        let (from, length) = ((&raw const bytes).cast(), size_of_val(&bytes) as _);
+/// While it lasts, the socket counts as readable only once so many bytes have come, and not after each of
+/// the bursts that bring them. It is only a hint: a socket that is closed or can hold no more is readable.
+pub(crate) struct LowWater<'a>(&'a TcpStream);
+
+impl<'a> LowWater<'a> {
+    pub fn raise(socket: &'a TcpStream, bytes: usize) -> io::Result<Self> {
+        let this = Self(socket);
+        this.set(bytes.try_into().unwrap_or(libc::c_int::MAX)).map(|()| this)
+    }
+
+    fn set(&self, bytes: libc::c_int) -> io::Result<()> {
+        let (fd, from, length) =
+            (self.0.as_raw_fd(), (&raw const bytes).cast(), size_of_val(&bytes) as _);
         // SAFETY: the kernel reads `length` bytes, which is the size of `bytes`.
         check(unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_RCVLOWAT, from, length) })
-    };
-    wake_at(bytes.try_into().unwrap_or(libc::c_int::MAX))?;
-    let mut watched = libc::pollfd { fd, events: libc::POLLIN, revents: 0 };
-    // SAFETY: the kernel touches only `watched`. The read that follows reports any error.
-    unsafe { libc::poll(&mut watched, 1, PATIENCE_MS) };
-    wake_at(1)
+    }
+}
+
+impl Drop for LowWater<'_> {
+    fn drop(&mut self) {
+        // This fails only if raising it did.
+        let _ = self.set(1);
+    }
 }
 
 fn check(result: libc::c_int) -> io::Result<()> {

@@ -7,11 +7,12 @@
 //! While it is shut a trickle still passes, so a stream's small messages never wait for a grant.
 
 use super::socket::{self, Status};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use socket2::SockRef;
 use std::io;
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
+use tokio::sync::Notify;
 
 const TRICKLE_BURST_BYTES: f64 = 16e3;
 const TRICKLE_BYTES_PER_S: f64 = 1e6;
@@ -32,7 +33,21 @@ const MIN_RATE: f64 = 200e3;
 
 pub(crate) struct Valve {
     state: Mutex<State>,
-    changed: Condvar,
+    changed: Notify,
+}
+
+/// A write that is under way.
+pub(crate) struct Passage<'a> {
+    valve: &'a Valve,
+    /// The most to hand the kernel at once, if that is limited.
+    pub burst_bytes: Option<usize>,
+}
+
+impl Drop for Passage<'_> {
+    fn drop(&mut self) {
+        let mut state = self.valve.state.lock();
+        (state.writing, state.written) = (false, true);
+    }
 }
 
 struct State {
@@ -59,46 +74,33 @@ impl Valve {
         let (phase, trickle_bytes, trickled_at) =
             (Phase::Shut, TRICKLE_BURST_BYTES, Instant::now());
         let state = State { phase, writing: false, written: false, trickle_bytes, trickled_at };
-        Self { state: Mutex::new(state), changed: Condvar::new() }
+        Self { state: Mutex::new(state), changed: Notify::new() }
     }
 
-    /// Blocks until the kernel has taken all of `wire`. Calls `ask` if that needs a new grant.
-    pub fn pass(&self, tcp: &TcpStream, mut wire: &[u8], ask: impl FnOnce()) -> io::Result<()> {
-        let Some(burst_bytes) = self.admit(wire.len(), ask) else {
-            return self.leave(io::Write::write_all(&mut { tcp }, wire));
-        };
-        while !wire.is_empty() {
-            // The end of a record keeps the kernel from merging this burst with the next.
-            let burst = &wire[..burst_bytes.min(wire.len())];
-            match SockRef::from(tcp).send_with_flags(burst, libc::MSG_EOR | libc::MSG_NOSIGNAL) {
-                Ok(bytes) => wire = &wire[bytes..],
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) => return self.leave(Err(error)),
+    /// Waits until so many bytes may be written. Calls `ask` if that needs a new grant.
+    pub async fn admit(&self, bytes: usize, ask: impl FnOnce()) -> Passage<'_> {
+        let mut passage = Passage { valve: self, burst_bytes: None };
+        {
+            let mut state = self.state.lock();
+            state.writing = true;
+            if state.phase == Phase::Shut && !state.trickle(bytes as f64) {
+                state.phase = Phase::Asking;
+                ask();
             }
         }
-        self.leave(Ok(()))
-    }
-
-    fn admit(&self, bytes: usize, ask: impl FnOnce()) -> Option<usize> {
-        let mut state = self.state.lock();
-        state.writing = true;
-        if state.phase == Phase::Shut && !state.trickle(bytes as f64) {
-            state.phase = Phase::Asking;
-            ask();
+        let phase = || self.state.lock().phase;
+        while phase() == Phase::Asking {
+            self.changed.notified().await;
         }
-        self.changed.wait_while(&mut state, |state| state.phase == Phase::Asking);
-        if let Phase::Open(burst_bytes) = state.phase { burst_bytes } else { None }
-    }
-
-    fn leave(&self, outcome: io::Result<()>) -> io::Result<()> {
-        let mut state = self.state.lock();
-        (state.writing, state.written) = (false, true);
-        outcome
+        if let Phase::Open(burst_bytes) = phase() {
+            passage.burst_bytes = burst_bytes;
+        }
+        passage
     }
 
     pub fn break_off(&self) {
         self.state.lock().phase = Phase::Broken;
-        self.changed.notify_all();
+        self.changed.notify_one();
     }
 
     pub(super) fn open(
@@ -121,7 +123,7 @@ impl Valve {
         if state.phase != Phase::Broken {
             state.phase = Phase::Open(burst_bytes);
         }
-        self.changed.notify_all();
+        self.changed.notify_one();
         Ok(())
     }
 

@@ -1,34 +1,35 @@
 //! Bulk streams between real endpoints.
 
 use crate::{Peer, relay::Relay};
-use std::io::Read;
 use std::time::{Duration, Instant};
 use tidewater_model::TenantId;
 use tidewater_transport::{Authority, BulkStream, Class, Flow, Inbound, Options, Role};
-use tokio::task::spawn_blocking;
+use tokio::spawn;
 
 const FLOW: Flow = Flow { tenant: TenantId(1), weight: 1.0, class: Class::Move };
 
 /// Both ends of a new stream from `a` to `b`, which `a` reaches at `address`.
 pub async fn connect(a: &Peer, b: &mut Peer, address: &str) -> (BulkStream, BulkStream) {
-    let (endpoint, address) = (a.endpoint.clone(), address.to_owned());
-    let near = spawn_blocking(move || endpoint.open(&address, FLOW).unwrap()).await.unwrap();
+    let near = a.endpoint.open(address, FLOW).await.unwrap();
     let Inbound::Stream(far) = b.next().await else { panic!("not a stream") };
     assert_eq!(far.flow(), FLOW);
     (near, far)
 }
 
 /// Sends `bytes` while it reads what the peer sends.
-pub fn exchange(stream: BulkStream, bytes: Vec<u8>) -> Vec<u8> {
+pub async fn exchange(stream: BulkStream, bytes: Vec<u8>) -> Vec<u8> {
     let (mut writer, mut reader) = stream.split();
-    let writing = std::thread::spawn(move || {
-        writer.send(&bytes.len()).unwrap();
-        bytes.chunks(100_003).for_each(|chunk| writer.write_all(chunk).unwrap());
-        writer.finish().unwrap();
+    let writing = spawn(async move {
+        writer.send(&bytes.len()).await.unwrap();
+        for chunk in bytes.chunks(100_003) {
+            writer.write_all(chunk).await.unwrap();
+        }
+        writer.finish().await.unwrap();
     });
-    let (length, mut received) = (reader.recv::<usize>().unwrap(), Vec::new());
-    assert_eq!(reader.read_to_end(&mut received).unwrap(), length);
-    writing.join().unwrap();
+    let mut received = vec![0; reader.recv().await.unwrap()];
+    reader.read_exact(&mut received).await.unwrap();
+    assert!(reader.at_end().await.unwrap());
+    writing.await.unwrap();
     received
 }
 
@@ -56,25 +57,26 @@ async fn carry_both_ways(link_bits_per_s: Option<u64>) {
         let (there, back) = (noise(bytes), noise(bytes));
         let (sent_there, sent_back) = (there.clone(), back.clone());
 
-        let near = spawn_blocking(|| exchange(near, sent_there));
-        let far = spawn_blocking(|| exchange(far, sent_back));
+        let near = spawn(exchange(near, sent_there));
+        let far = spawn(exchange(far, sent_back));
 
         assert!(far.await.unwrap() == there && near.await.unwrap() == back);
     }
 }
 
 #[tokio::test]
-async fn an_abort_wakes_blocked_threads_at_both_ends() {
+async fn an_abort_wakes_waiting_tasks_at_both_ends() {
     let (a, mut b) = Peer::pair().await;
     let address = b.address.clone();
     let (near, far) = connect(&a, &mut b, &address).await;
     let abort = near.abort_handle();
-    let wait = |stream: BulkStream| {
+    let wait = async |stream: BulkStream| {
         let (_writer, mut reader) = stream.split();
-        reader.recv::<u64>()
+        reader.recv::<u64>().await
     };
-    let (near, far) = (spawn_blocking(move || wait(near)), spawn_blocking(move || wait(far)));
+    let (near, far) = (spawn(wait(near)), spawn(wait(far)));
 
+    tokio::task::yield_now().await;
     abort.abort();
 
     assert!(near.await.unwrap().is_err() && far.await.unwrap().is_err());
@@ -99,8 +101,8 @@ async fn streams_together_never_outrun_the_link_at_either_end() {
 
         for _ in 0..4 {
             let (near, far) = connect(&a, &mut b, &address).await;
-            ends.push(spawn_blocking(|| exchange(near, noise(2_500_000))));
-            ends.push(spawn_blocking(|| exchange(far, Vec::new())));
+            ends.push(spawn(exchange(near, noise(2_500_000))));
+            ends.push(spawn(exchange(far, Vec::new())));
         }
         futures::future::try_join_all(ends).await.unwrap();
 
@@ -116,8 +118,8 @@ async fn finished_streams_leave_their_connection_to_be_used_again() {
 
     for _ in 0..20 {
         let (near, far) = connect(&a, &mut b, &relay.address).await;
-        let far = spawn_blocking(|| exchange(far, noise(10)));
-        spawn_blocking(|| exchange(near, noise(10))).await.unwrap();
+        let far = spawn(exchange(far, noise(10)));
+        spawn(exchange(near, noise(10))).await.unwrap();
         far.await.unwrap();
     }
 
@@ -131,9 +133,10 @@ async fn a_writer_that_is_dropped_is_not_mistaken_for_one_that_finished() {
     let (near, far) = connect(&a, &mut b, &address).await;
     let ((mut writer, _reader), (_writer, mut reader)) = (near.split(), far.split());
 
-    writer.send(&7_u8).and_then(|()| writer.flush()).unwrap();
+    writer.send(&7_u8).await.unwrap();
+    writer.flush().await.unwrap();
     drop(writer);
 
-    assert_eq!(reader.recv::<u8>().unwrap(), 7);
-    assert!(reader.at_end().is_err());
+    assert_eq!(reader.recv::<u8>().await.unwrap(), 7);
+    assert!(reader.at_end().await.is_err());
 }

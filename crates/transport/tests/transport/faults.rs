@@ -9,7 +9,7 @@ use tidewater_transport::{
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::task::spawn_blocking;
+use tokio::spawn;
 use tokio::time::{sleep, timeout};
 
 /// Longer than any silence that is tolerated.
@@ -139,8 +139,7 @@ async fn nothing_reaches_a_peer_that_only_has_the_address_of_the_one_that_was_me
         assert!(a.endpoint.invite(&wrong, invitation).await.is_err());
         let (endpoint, class) = (a.endpoint.clone(), Class::Move);
         let flow = Flow { tenant: TenantId::default(), weight: 1.0, class };
-        let opened = tokio::task::spawn_blocking(move || endpoint.open(&wrong, flow).is_ok());
-        assert!(!opened.await.unwrap());
+        assert!(endpoint.open(&wrong, flow).await.is_err());
     }
 }
 
@@ -174,8 +173,11 @@ async fn silence_fails_a_blocked_writer_and_reader_and_the_next_stream_works() {
 
         relay.cut();
 
-        let writing = spawn_blocking(move || while writer.write_all(&[0; 1 << 16]).is_ok() {});
-        let reading = spawn_blocking(move || std::io::copy(&mut reader, &mut std::io::sink()));
+        let writing = spawn(async move { while writer.write_all(&[0; 1 << 16]).await.is_ok() {} });
+        let reading = spawn(async move {
+            while reader.read(&mut [0; 1 << 16]).await? > 0 {}
+            std::io::Result::Ok(())
+        });
         timeout(DEADLINE, writing).await.unwrap().unwrap();
         assert!(timeout(DEADLINE, reading).await.unwrap().unwrap().is_err());
         connect(&a, &mut b, &relay.address).await;
@@ -187,10 +189,10 @@ async fn a_reader_that_is_merely_slow_fails_nothing() {
     let (a, mut b) = Peer::pair().await;
     let address = b.address.clone();
     let (near, far) = connect(&a, &mut b, &address).await;
-    let near = spawn_blocking(|| exchange(near, noise(50 << 20)));
+    let near = spawn(exchange(near, noise(50 << 20)));
 
     sleep(A_LONG_WAIT).await;
 
-    assert_eq!(spawn_blocking(|| exchange(far, Vec::new())).await.unwrap().len(), 50 << 20);
+    assert_eq!(spawn(exchange(far, Vec::new())).await.unwrap().len(), 50 << 20);
     near.await.unwrap();
 }

@@ -41,8 +41,9 @@ impl Control {
     pub fn run(mut self) -> ! {
         loop {
             self.world.links.flush_deferred(&self.world.uplink);
+            let is_reclaiming = self.world.reclaimer.step(&self.world.uplink);
             let flushed = self.world.uplink.flush();
-            let readable = self.sleep(flushed);
+            let readable = self.sleep(flushed, is_reclaiming);
             for id in self.world.timers.take_due(lease_clock()) {
                 if let Some(slot) = self.courier.find(id) {
                     self.courier.post(slot, Input::Timer);
@@ -55,8 +56,8 @@ impl Control {
         }
     }
 
-    /// Returns whether the node has something to say.
-    fn sleep(&mut self, flushed: bool) -> bool {
+    /// Returns whether the node has something to say. While it `has_work`, it only looks.
+    fn sleep(&mut self, flushed: bool, has_work: bool) -> bool {
         let uplink = &self.world.uplink;
         let wanted = if flushed { PollFlags::IN } else { PollFlags::IN | PollFlags::OUT };
         let of_links =
@@ -68,6 +69,7 @@ impl Control {
         ];
         let timeout = self.world.timers.watch().map(|at| at.saturating_sub(lease_clock()));
         let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
+        let timeout = if has_work { Some(Timespec::default()) } else { timeout };
         match poll(&mut watched[..if of_links.is_empty() { 2 } else { 3 }], timeout.as_ref()) {
             Ok(_) | Err(Errno::INTR) => {}
             Err(error) => panic!("the control thread cannot wait: {error}"),

@@ -15,6 +15,7 @@ mod inline;
 mod mail_room;
 mod pacer;
 mod porter;
+mod reclaim;
 mod run_queue;
 mod runner;
 mod sandbox;
@@ -54,6 +55,7 @@ struct World {
     queue: run_queue::RunQueue,
     mail_room: mail_room::MailRoom,
     pacer: pacer::Pacer,
+    reclaimer: reclaim::Reclaimer,
     timers: timers::Timers,
     uplink: uplink::Uplink,
     links: direct::Links,

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::*};
 use std::{io, mem, time::Duration};
-use tidewater_model::ThreadId;
+use tidewater_model::{PageSet, ThreadId};
 use tidewater_protocol::thread_io::{Effects, Luggage, Note, ThreadIo, Waiting};
 use tidewater_protocol::wire::worker::{Command, Event, Packet, Purpose, Stop};
 
@@ -228,6 +228,10 @@ impl Seat {
         {
             thread.io.stop_inlining(fx);
         }
+        if matches!(command, Command::Prepare { .. } | Command::Birth { .. } | Command::Extents(_))
+        {
+            world.reclaimer.finish(&world.uplink);
+        }
         match command {
             Command::Prepare { extents } => {
                 let mut backing = self.vacate(world);
@@ -283,8 +287,15 @@ impl Seat {
             Command::DropCapture => self.export = Export::default(),
             Command::Drop => {
                 (self.luggage, self.arriving, self.export, self.is_paused) = Default::default();
-                drop(self.vacate(world));
-                fx.events.push(Event::Dropped);
+                let occupant = mem::take(&mut self.occupant);
+                let empty = self.vacate(world);
+                let (backing, pages) = match occupant {
+                    Occupant::Thread(thread) => thread.into_memory(),
+                    Occupant::Expected(backing) => (backing, PageSet::default()),
+                    Occupant::Nobody => (empty, PageSet::default()),
+                };
+                world.reclaimer.add(id, backing, &pages);
+                world.uplink.ring_control();
             }
             Command::Freeze(purpose) => {
                 if let Occupant::Thread(thread) = &mut self.occupant {

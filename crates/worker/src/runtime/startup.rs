@@ -77,6 +77,7 @@ fn start() -> Result<Infallible> {
         recoveries: Default::default(),
         queue: RunQueue::new(greeting.runners, page),
         pacer: Pacer::new(page),
+        reclaimer: Default::default(),
         timers: Default::default(),
         uplink: Uplink::new(socket)?,
         links: Links::new(link_hatch)?,

@@ -163,6 +163,12 @@ impl Space {
         })
     }
 
+    pub fn into_memory(self) -> (Backing, PageSet) {
+        let charged = self.layout.regions.within(0..u64::MAX).filter(|(_, access)| access.charged);
+        let pages = charged.map(|(range, _)| range).collect();
+        (self.backing, pages)
+    }
+
     /// Frees everything, for good.
     pub fn clear(&mut self) {
         (self.layout, self.windows) = Default::default();

@@ -238,6 +238,11 @@ impl Thread {
         Ok(this)
     }
 
+    /// Forgets all but its mappings, which are returned with the places that it is charged for.
+    pub fn into_memory(self) -> (Backing, PageSet) {
+        self.space.into_memory()
+    }
+
     fn assemble(
         program: &'static Program,
         io: ThreadIo,

@@ -73,17 +73,26 @@ impl Thief {
             behaviour: Behaviour::CURRENT,
         };
         let flow = Flow { tenant, weight: 1.0, class: Class::Move };
-        let (mut writer, reader) = self.endpoint.open(&self.node, flow).unwrap().split();
-        writer.send(&Opening::Move { job: job.into(), from, to }).unwrap();
-        writer.send(&Shipment::Offer(offer)).unwrap();
-        writer.flush().unwrap();
+        let (mut writer, reader) =
+            self.runtime.block_on(self.endpoint.open(&self.node, flow)).unwrap().split();
+        self.runtime.block_on(writer.send(&Opening::Move { job: job.into(), from, to })).unwrap();
+        self.runtime.block_on(writer.send(&Shipment::Offer(offer))).unwrap();
+        self.runtime.block_on(writer.flush()).unwrap();
         (writer, reader)
     }
 }
 
 fn empty_offer(id: OfferId, charge_bytes: u64) -> Offer {
     let (extents, mail_bytes, unchanged) = Default::default();
-    Offer { id, extents, charge_bytes, mail_bytes, history: History::newborn(id.epoch), unchanged }
+    Offer {
+        id,
+        extents,
+        charge_bytes,
+        mail_bytes,
+        history: History::newborn(id.epoch),
+        unchanged,
+        is_urgent: true,
+    }
 }
 
 fn empty_release(id: OfferId) -> Release {
@@ -146,7 +155,7 @@ fn a_node_can_offer_a_thread_only_under_its_own_id() {
         let to = Seat { node: NodeId(1), session: SessionId(1) };
         let offer = empty_offer(OfferId { thread: ThreadId(0), epoch: Epoch(2) }, 1 << 50);
         let (_writer, mut reader) = thief.offer(&scene, NodeId(from), to, offer);
-        matches!(reader.recv().unwrap(), Receipt::Refused(_, Some(_)))
+        matches!(thief.runtime.block_on(reader.recv()).unwrap(), Receipt::Refused(_, Some(_)))
     };
 
     until("its own offer is considered", || is_considered(1) || is_considered(2));
@@ -174,16 +183,25 @@ fn only_a_threads_owner_can_release_it() {
             [NodeId(1), NodeId(2)].into_iter().find_map(|node| {
                 let to = Seat { node, session: SessionId(session) };
                 let (writer, mut reader) = thief.offer(&scene, node, to, empty_offer(id, 0));
-                let is_accepted = matches!(reader.recv().unwrap(), Receipt::Accepted { .. });
+                let is_accepted = matches!(
+                    thief.runtime.block_on(reader.recv()).unwrap(),
+                    Receipt::Accepted { .. }
+                );
                 is_accepted.then_some((id, writer, reader))
             })
         });
-        writer.send(&Shipment::Release(id, empty_release(id).into())).unwrap();
-        writer.flush().unwrap();
+        thief
+            .runtime
+            .block_on(writer.send(&Shipment::Release(id, empty_release(id).into())))
+            .unwrap();
+        thief.runtime.block_on(writer.flush()).unwrap();
 
         send(1, "node-0");
 
-        assert!(matches!(reader.recv().unwrap(), Receipt::Refused(..)), "it landed");
+        assert!(
+            matches!(thief.runtime.block_on(reader.recv()).unwrap(), Receipt::Refused(..)),
+            "it landed"
+        );
     }
     scene.assert_unharmed();
 }
@@ -221,8 +239,10 @@ fn a_nodes_key_can_neither_read_nor_destroy_a_checkpoint_that_is_not_its_own() {
     };
     let open = |opening: Opening| {
         let flow = Flow { tenant: TenantId::default(), weight: 1.0, class: Class::Recovery };
-        let (mut writer, reader) = thief.endpoint.open(&thief.node, flow).unwrap().split();
-        writer.send(&opening).and_then(|()| writer.flush()).unwrap();
+        let (mut writer, reader) =
+            thief.runtime.block_on(thief.endpoint.open(&thief.node, flow)).unwrap().split();
+        thief.runtime.block_on(writer.send(&opening)).unwrap();
+        thief.runtime.block_on(writer.flush()).unwrap();
         (writer, reader)
     };
     let (epoch, last) = (Epoch(scene.cluster.running(key.job)[0].epoch), Stamp::LAST.lineage);
@@ -236,14 +256,23 @@ fn a_nodes_key_can_neither_read_nor_destroy_a_checkpoint_that_is_not_its_own() {
 
     let (mut writer, mut reader) =
         open(Opening::Save { holder, tenant: TenantId(0), keys: vec![key] });
-    let stamp = reader.recv::<Result<Vec<Option<Stamp>>, Refusal>>().unwrap().unwrap()[0].unwrap();
+    let stamp = thief
+        .runtime
+        .block_on(reader.recv::<Result<Vec<Option<Stamp>>, Refusal>>())
+        .unwrap()
+        .unwrap()[0]
+        .unwrap();
     let save = Save { epoch: last, stamp: Stamp::LAST, base: None, log_from: 0, keep: None };
     let finish =
         Deposit::Finish { record: "forged".into(), present: PageSet::default(), log_from: 0 };
     for deposit in [Deposit::Begin(key, save), finish, Deposit::Commit(Default::default())] {
-        writer.send(&deposit).and_then(|()| writer.flush()).unwrap();
+        thief.runtime.block_on(writer.send(&deposit)).unwrap();
+        thief.runtime.block_on(writer.flush()).unwrap();
     }
-    assert_eq!(reader.recv::<Committed>().unwrap(), [(key, Err(Refusal::Fenced))]);
+    assert_eq!(
+        thief.runtime.block_on(reader.recv::<Committed>()).unwrap(),
+        [(key, Err(Refusal::Fenced))]
+    );
 
     let rebirth =
         Append { epoch: last, lineage: last, since_birth: true, from: 0, bytes: "x".into() };
@@ -253,14 +282,18 @@ fn a_nodes_key_can_neither_read_nor_destroy_a_checkpoint_that_is_not_its_own() {
     let log = Summary { stamp, log: 0..0 };
     for opening in [Opening::Fetch(vec![(key, stamp)]), Opening::FetchLogs(vec![(key, log)])] {
         let (_writer, mut reader) = open(opening);
-        assert!(reader.recv::<Option<()>>().is_err(), "it was answered");
+        assert!(thief.runtime.block_on(reader.recv::<Option<()>>()).is_err(), "it was answered");
     }
 
     thief.notify(&Notice::Forget(vec![(key, Stamp::LAST)]));
     std::thread::sleep(Duration::from_secs(1));
     let (_writer, mut reader) =
         open(Opening::Save { holder, tenant: TenantId(0), keys: vec![key] });
-    let stamps = reader.recv::<Result<Vec<Option<Stamp>>, Refusal>>().unwrap().unwrap();
+    let stamps = thief
+        .runtime
+        .block_on(reader.recv::<Result<Vec<Option<Stamp>>, Refusal>>())
+        .unwrap()
+        .unwrap();
     assert!(stamps[0] >= Some(stamp), "it destroyed the checkpoint");
     scene.assert_unharmed();
 }

@@ -5,10 +5,11 @@
 
 use super::{Addresses, Footprint, Patient};
 use crate::Node;
-use crate::replicas::holder;
+use crate::replicas::{holder, serve};
 use crate::session::Session;
+use crate::transfers::buffers::chunk_buffer;
 use crate::transfers::errand::{CHUNK_BYTES, CalledOff};
-use crate::transfers::streams::{Head, Opening, chunk_buffer, read_pages};
+use crate::transfers::streams::{Head, Opening, read_pages};
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::collections::BTreeMap;
@@ -48,9 +49,9 @@ pub(super) async fn restore(
         matches!(decision, Recovery::From { sources, log_source, .. }
             if is_here(log_source) || sources.iter().any(is_here))
     });
-    let disk = node.disk.clone();
+    let (disk, pool, flow) = (node.disk.clone(), node.pool.clone(), batch[0].flow);
     tokio::select! {
-        _ = spawn_blocking(move || carry_out(&node, batch, decisions, &addresses)) => {}
+        _ = pool.run(flow, async move || carry_out(&node, batch, decisions, &addresses).await) => {}
         () = disk.hung(), if reads_this_disk => {}
     }
     // A thread that was restored has ended its errand, so this reaches only the others.
@@ -113,9 +114,14 @@ struct Plan {
     log: Bytes,
 }
 
-fn carry_out(node: &Node, batch: Vec<Patient>, decisions: Vec<Recovery>, addresses: &Addresses) {
+async fn carry_out(
+    node: &Arc<Node>,
+    batch: Vec<Patient>,
+    decisions: Vec<Recovery>,
+    addresses: &Addresses,
+) {
     let mut by_source: BTreeMap<Option<String>, Vec<Plan>> = BTreeMap::new();
-    let mut logs = fetch_logs(node, &batch, &decisions, addresses);
+    let mut logs = fetch_logs(node, &batch, &decisions, addresses).await;
     for (patient, decision) in batch.into_iter().zip(decisions) {
         match (decision, logs.remove(&patient.errand.key)) {
             (Recovery::Lost, _) => patient.give_up(),
@@ -136,16 +142,21 @@ fn carry_out(node: &Node, batch: Vec<Patient>, decisions: Vec<Recovery>, address
     }
     for (source, plans) in by_source {
         match source {
-            None => load_from_disk(node, plans),
+            None => {
+                for plan in plans {
+                    load_from_disk(node, plan).await;
+                }
+            }
             Some(address) => load_from_peer(node, &address, plans)
+                .await
                 .unwrap_or_else(|error| tracing::info!("cannot restore from {address}: {error}")),
         }
     }
 }
 
 /// The logs that were decided on, but for any that cannot be had now.
-fn fetch_logs(
-    node: &Node,
+async fn fetch_logs(
+    node: &Arc<Node>,
     batch: &[Patient],
     decisions: &[Recovery],
     addresses: &Addresses,
@@ -156,8 +167,11 @@ fn fetch_logs(
         let key = patient.errand.key;
         match &addresses[log_source] {
             _ if part.log.is_empty() => logs.extend([(key, Vec::new())]),
-            None => logs
-                .extend(node.disk.time(|| node.chains.read_log(key, part)).map(|log| (key, log))),
+            None => logs.extend(
+                serve::read_log(node, patient.flow.tenant, key, part.clone())
+                    .await
+                    .map(|log| (key, log)),
+            ),
             Some(address) => {
                 let (_, wanted) = remote.entry(address).or_insert((patient.flow, Vec::new()));
                 wanted.push((key, part.clone()));
@@ -166,24 +180,25 @@ fn fetch_logs(
     }
     for (address, (flow, wanted)) in remote {
         receive_logs(node, address, flow, wanted, &mut logs)
+            .await
             .unwrap_or_else(|error| tracing::info!("cannot get logs from {address}: {error}"));
     }
     logs
 }
 
-pub(super) fn receive_logs(
+pub(super) async fn receive_logs(
     node: &Node,
     address: &str,
     flow: Flow,
     wanted: Vec<(ThreadKey, Summary)>,
     logs: &mut BTreeMap<ThreadKey, Vec<u8>>,
 ) -> io::Result<()> {
-    let (mut writer, mut reader) = node.endpoint.open(address, flow)?.split();
-    writer.send(&Opening::FetchLogs(wanted.clone()))?;
-    writer.flush()?;
+    let (mut writer, mut reader) = node.endpoint.open(address, flow).await?.split();
+    writer.send(&Opening::FetchLogs(wanted.clone())).await?;
+    writer.flush().await?;
     for (key, _) in wanted {
         let mut log = Vec::new();
-        while let Some(piece) = reader.recv::<Option<Bytes>>()? {
+        while let Some(piece) = reader.recv::<Option<Bytes>>().await? {
             if piece.is_empty() {
                 logs.insert(key, log);
                 break;
@@ -191,72 +206,64 @@ pub(super) fn receive_logs(
             log.extend_from_slice(&piece);
         }
     }
-    writer.finish()
+    writer.finish().await
 }
 
-fn load_from_disk(node: &Node, plans: Vec<Plan>) {
-    let mut buffer = chunk_buffer();
-    for plan in plans {
-        let Some(checkpoint) =
-            holder::open(node, plan.patient.errand.key, |held| held == plan.stamp)
-        else {
-            continue;
-        };
-        let Some(head) = holder::head(&node.disk, &checkpoint) else { continue };
-        if plan.prepare(&head).is_err()
-            || !(head.is_whole() || holder::scan_record(&checkpoint, |part| plan.send_part(part)))
-        {
-            continue;
-        }
+async fn load_from_disk(node: &Arc<Node>, plan: Plan) -> Option<()> {
+    let tenant = plan.patient.flow.tenant;
+    let (checkpoint, head) = serve::open(node, tenant, plan.patient.errand.key, plan.stamp).await?;
+    plan.prepare(&head).await.ok()?;
+    let load = move |node: &Arc<Node>| {
+        (head.is_whole() || holder::scan_record(&checkpoint, |part| plan.send_part(part)))
+            .then_some(())?;
         // Without the kernel's help a thread cannot run before it has all its pages.
-        if node.post_copy {
-            plan.land(head, Some(checkpoint));
-            continue;
+        if !node.post_copy {
+            let mut buffer = chunk_buffer();
+            for pages in head.present.chunks(CHUNK_BYTES) {
+                let bytes = holder::read(&node.disk, &checkpoint, &pages, &mut buffer)?;
+                plan.patient.errand.fill(&pages, bytes).ok()?;
+            }
         }
-        let fill = |pages: PageSet| {
-            plan.patient.errand.fill(
-                &pages,
-                holder::read(&node.disk, &checkpoint, &pages, &mut buffer).ok_or(CalledOff)?,
-            )
-        };
-        if head.present.chunks(CHUNK_BYTES).try_for_each(fill).is_ok() {
-            plan.land(head, None);
-        }
-    }
+        plan.land(head, node.post_copy.then_some(checkpoint));
+        Some(())
+    };
+    node.blocking(tenant, load).await
 }
 
-fn load_from_peer(node: &Node, address: &str, plans: Vec<Plan>) -> io::Result<()> {
+async fn load_from_peer(node: &Node, address: &str, plans: Vec<Plan>) -> io::Result<()> {
     let flow = plans[0].patient.flow;
-    let (mut writer, mut reader) = node.endpoint.open(address, flow)?.split();
-    writer.send(&Opening::Fetch(
-        plans.iter().map(|plan| (plan.patient.errand.key, plan.stamp)).collect(),
-    ))?;
-    writer.flush()?;
+    let (mut writer, mut reader) = node.endpoint.open(address, flow).await?.split();
+    writer
+        .send(&Opening::Fetch(
+            plans.iter().map(|plan| (plan.patient.errand.key, plan.stamp)).collect(),
+        ))
+        .await?;
+    writer.flush().await?;
     let mut buffer = chunk_buffer();
     'plans: for plan in plans {
-        let Some(head) = reader.recv::<Option<Head>>()? else { continue };
-        let mut whole = plan.prepare(&head).is_ok();
+        let Some(head) = reader.recv::<Option<Head>>().await? else { continue };
+        let mut whole = plan.prepare(&head).await.is_ok();
         let mut has_parts = !head.is_whole();
         while has_parts {
-            let Some(part) = reader.recv::<Option<Bytes>>()? else { continue 'plans };
+            let Some(part) = reader.recv::<Option<Bytes>>().await? else { continue 'plans };
             has_parts = !part.is_empty();
             if whole && has_parts {
                 plan.send_part(part);
             }
         }
         for pages in head.present.chunks(CHUNK_BYTES) {
-            if !reader.recv::<bool>()? {
+            if !reader.recv::<bool>().await? {
                 whole = false;
                 break;
             }
-            let bytes = read_pages(&mut reader, &pages, &mut buffer)?;
+            let bytes = read_pages(&mut reader, &pages, &mut buffer).await?;
             whole = whole && plan.patient.errand.fill(&pages, bytes).is_ok();
         }
         if whole {
             plan.land(head, None);
         }
     }
-    writer.finish()
+    writer.finish().await
 }
 
 impl Patient {
@@ -286,16 +293,16 @@ impl Patient {
 }
 
 impl Plan {
-    fn prepare(&self, head: &Head) -> Result<(), CalledOff> {
+    async fn prepare(&self, head: &Head) -> Result<(), CalledOff> {
         let errand = &self.patient.errand;
         let charge_bytes = recovery::captured_charge(&head.record).max(head.present.bytes());
         let mail_bytes = if head.is_whole() { 0 } else { head.record_bytes };
         let final_bytes = recovery::final_charge(charge_bytes, &self.log);
         let footprint = Footprint { charge_bytes, mail_bytes, final_bytes };
-        if !errand.query(move |session, key| session.reserve_for_restore(key, footprint))? {
+        if !errand.query(move |session, key| session.reserve_for_restore(key, footprint)).await? {
             return Err(CalledOff);
         }
-        errand.prepare(self.patient.extents.clone())
+        errand.prepare(self.patient.extents.clone()).await
     }
 
     fn send_part(&self, part: Bytes) {
@@ -309,9 +316,10 @@ impl Plan {
         let Plan { patient: Patient { errand, epoch, extents, .. }, stamp, log } = self;
         errand.post(move |session, key| {
             let mut missing = PageSet::default();
-            if let Some(checkpoint) = on_disk {
+            if let Some(mut checkpoint) = on_disk {
+                checkpoint.drop_record();
                 missing = present.clone();
-                session.leave_unloaded(key, checkpoint, present.clone());
+                session.leave_unloaded(key, checkpoint.into(), present.clone());
             }
             let (replay, stop) = (Some(log), session.thread(key).entry().stop_order());
             session.command(

@@ -4,9 +4,10 @@
 
 use super::fetch::{consult, receive_logs};
 use crate::Node;
-use crate::replicas::holder::{self, Intake};
+use crate::replicas::holder;
+use crate::replicas::spool::Spool;
 use crate::transfers::errand::CHUNK_BYTES;
-use crate::transfers::streams::{Deposit, Head, Opening, chunk_buffer, read_pages};
+use crate::transfers::streams::{Deposit, Head, Opening, read_pages};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -17,7 +18,6 @@ use tidewater_protocol::entry::Holder;
 use tidewater_protocol::recovery::{Recovery, Sought};
 use tidewater_protocol::wire::peer::{Repair, Reply};
 use tidewater_transport::{Class, Flow};
-use tokio::task::spawn_blocking;
 
 const UNREADABLE: &str = "the other copy cannot be read";
 
@@ -31,59 +31,70 @@ pub async fn repair(node: Arc<Node>, repair: Repair) -> Result<()> {
         bail!("no holder that can be believed has answered");
     };
     let (flow, disk) = (Flow { tenant, weight, class: Class::Checkpoint }, node.disk.clone());
-    let copy = move || {
+    let (pool, key) = (node.pool.clone(), chain.key);
+    let copy = async move || {
         // A holder that has restarted may have some or all of it already.
-        let held = || node.chains.verify(chain.key).ok().filter(|it| it.stamp == stamp);
+        let held = || {
+            node.blocking(tenant, move |node| {
+                node.chains.verify(key).ok().filter(|it| it.stamp == stamp)
+            })
+        };
         let source = sources.iter().find_map(|source| addresses[source].as_ref());
-        if let Some(source) = source.filter(|_| !stamp.is_birth() && held().is_none()) {
+        if let Some(source) = source.filter(|_| !stamp.is_birth())
+            && held().await.is_none()
+        {
             let (epoch, log_from) = (chain.epoch, log.log.start);
             let save = Save { epoch, stamp, base: None, log_from, keep: Some(stamp) };
-            copy_checkpoint(&node, source, flow, chain.key, save)?;
+            copy_checkpoint(&node, source, flow, chain.key, save).await?;
         }
         if let Some(source) = addresses[&log_source].as_ref().filter(|_| !log.log.is_empty()) {
-            copy_log(&node, source, flow, &chain, &log)?;
+            copy_log(&node, source, flow, &chain, &log).await?;
         }
-        ensure!(held().is_some_and(|it| it.log.end >= log.log.end), "the copy does not read back");
+        ensure!(
+            held().await.is_some_and(|it| it.log.end >= log.log.end),
+            "the copy does not read back"
+        );
         Ok(())
     };
     tokio::select! {
-        copied = spawn_blocking(copy) => copied?,
+        copied = pool.run(flow, copy) => copied,
         () = disk.hung() => bail!("its disk does not answer"),
     }
 }
 
-fn copy_checkpoint(
+async fn copy_checkpoint(
     node: &Arc<Node>,
     source: &str,
     flow: Flow,
     key: ThreadKey,
     save: Save,
 ) -> Result<()> {
-    let (mut writer, mut reader) = node.endpoint.open(source, flow)?.split();
-    writer.send(&Opening::Fetch(vec![(key, save.stamp)]))?;
-    writer.flush()?;
-    let head = reader.recv::<Option<Head>>()?.context(UNREADABLE)?;
-    let (mut intake, mut buffer) = (Intake::new(node), chunk_buffer());
-    intake.take(&Deposit::Begin(key, save), &[]);
+    let (mut writer, mut reader) = node.endpoint.open(source, flow).await?.split();
+    writer.send(&Opening::Fetch(vec![(key, save.stamp)])).await?;
+    writer.flush().await?;
+    let head = reader.recv::<Option<Head>>().await?.context(UNREADABLE)?;
+    let mut spool = Spool::new(node, flow.tenant);
+    spool.take(Deposit::Begin(key, save), &[]).await;
     let mut has_parts = !head.is_whole();
     let record = if has_parts { Bytes::new() } else { head.record };
     while has_parts {
-        let part = reader.recv::<Option<Bytes>>()?.context(UNREADABLE)?;
+        let part = reader.recv::<Option<Bytes>>().await?.context(UNREADABLE)?;
         has_parts = !part.is_empty();
-        intake.take(&Deposit::Part(part), &[]);
+        spool.take(Deposit::Part(part), &[]).await;
     }
     for pages in head.present.chunks(CHUNK_BYTES) {
-        ensure!(reader.recv::<bool>()?, UNREADABLE);
-        let bytes = read_pages(&mut reader, &pages, &mut buffer)?;
-        intake.take(&Deposit::Pages(pages), bytes);
+        ensure!(reader.recv::<bool>().await?, UNREADABLE);
+        read_pages(&mut reader, &pages, spool.add(Deposit::Pages(pages.clone())).await).await?;
     }
-    writer.finish()?;
-    intake.take(&Deposit::Finish { record, present: head.present, log_from: save.log_from }, &[]);
-    intake.take(&Deposit::Commit(node.controllers.seen()), &[]);
-    Ok(intake.commit(None).into_iter().try_for_each(|(_, answer)| answer)?)
+    writer.finish().await?;
+    spool
+        .take(Deposit::Finish { record, present: head.present, log_from: save.log_from }, &[])
+        .await;
+    spool.take(Deposit::Commit(node.controllers.seen()), &[]).await;
+    Ok(spool.commit(None).await.into_iter().try_for_each(|(_, answer)| answer)?)
 }
 
-fn copy_log(
+async fn copy_log(
     node: &Arc<Node>,
     source: &str,
     flow: Flow,
@@ -91,7 +102,7 @@ fn copy_log(
     log: &Summary,
 ) -> Result<()> {
     let mut logs = BTreeMap::new();
-    receive_logs(node, source, flow, vec![(chain.key, log.clone())], &mut logs)?;
+    receive_logs(node, source, flow, vec![(chain.key, log.clone())], &mut logs).await?;
     let bytes = Bytes::from(logs.remove(&chain.key).context(UNREADABLE)?);
     let here = Holder { node: Default::default(), disk: node.spec.disk, boot: node.spec.boot };
     let offsets = log.log.clone().step_by(CHUNK_BYTES as usize);
@@ -99,9 +110,10 @@ fn copy_log(
         let (lineage, since_birth) = (log.stamp.lineage, log.stamp.is_birth());
         let bytes = bytes.slice_ref(piece);
         let append = Append { epoch: chain.epoch, lineage, since_birth, from, bytes };
-        let seen = node.controllers.seen();
-        if let Reply::Appended(answers) =
-            holder::append(node, None, here, vec![(chain.key, append)], seen)
+        let (appends, seen) = (vec![(chain.key, append)], node.controllers.seen());
+        if let Reply::Appended(answers) = node
+            .blocking(flow.tenant, move |node| holder::append(node, None, here, appends, seen))
+            .await
         {
             answers.into_iter().collect::<Result<(), _>>()?;
         }

@@ -36,17 +36,20 @@ impl Buffer {
     }
 
     /// Grows as far towards `bytes` as the node allows. A small one is left to [`Buffer::take`].
-    pub fn grow_to(&mut self, errand: &Errand, bytes: u64) -> Result<(), CalledOff> {
+    pub async fn grow_to(&mut self, errand: &Errand, bytes: u64) -> Result<(), CalledOff> {
         let (held, wanted) = (self.leased_bytes, bytes.next_multiple_of(CHUNK_BYTES));
         if bytes <= UNCOUNTED_BYTES.max(held) {
             return Ok(());
         }
-        let lease = errand.query(move |session, _| session.lease_page_buffer(held, wanted))?;
+        let lease = errand.query(move |session, _| session.lease_page_buffer(held, wanted)).await?;
         self.leased_bytes += lease.bytes;
         self.leases.push(lease);
         // Not zeros, which the kernel would supply only when they were written to.
         let chunks = (self.leased_bytes / CHUNK_BYTES) as usize;
-        self.free.resize_with(chunks, || vec![1; CHUNK_BYTES as usize]);
+        while self.free.len() < chunks {
+            self.free.push(vec![1; CHUNK_BYTES as usize]);
+            tokio::task::yield_now().await;
+        }
         Ok(())
     }
 

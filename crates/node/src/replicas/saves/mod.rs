@@ -335,17 +335,15 @@ impl Session {
         let is_holder = holders.iter().any(|(holder, _)| holder.node == here);
         let streams = abort::Streams::default();
         let watch = tokio::spawn(streams.clone().abort_when_down(handle.clone()));
-        let writing = tokio::task::spawn_blocking(move || {
-            let outcome = write::write(&writer, flow, hurry, streams, &holders, &batch);
+        let writing = self.node.pool.run(flow, async move || {
+            let outcome = write::write(&writer, flow, hurry, streams, &holders, &batch).await;
             watch.abort();
             outcome
         });
         tokio::spawn(async move {
             let outcome = tokio::select! {
-                Ok(outcome) = writing => outcome,
+                outcome = writing => outcome,
                 () = node.disk.hung(), if is_holder => write::Outcome::failed(errands.len(), vec![here]),
-                // The node is stopping.
-                else => return,
             };
             handle.post(move |session| {
                 session.saves.lines[urgency].end(tenant, Instant::now());

@@ -1,13 +1,15 @@
-//! Writes a batch of checkpoints to the same holders. All of it blocks.
+//! Writes a batch of checkpoints to the same holders.
 //!
 //! A thread is stopped only while its changed pages are copied into a buffer. If they are many,
 //! most are written first, while it runs.
 
 use super::abort::Streams;
 use super::buffer::Buffer;
-use crate::replicas::holder::{self, Intake};
+use crate::replicas::holder;
+use crate::replicas::spool::Spool;
+use crate::transfers::buffers::chunk_buffer;
 use crate::transfers::errand::{CHUNK_BYTES, CalledOff, Errand};
-use crate::transfers::streams::{Committed, Deposit, Opening, chunk_buffer};
+use crate::transfers::streams::{Committed, Deposit, Opening, write_pages};
 use crate::{Node, session::Session};
 use std::io;
 use std::sync::Arc;
@@ -51,8 +53,9 @@ impl Outcome {
     }
 }
 
-enum Sink<'a> {
-    Here(Intake<'a>),
+#[expect(clippy::large_enum_variant, reason = "there is one for each holder")]
+enum Sink {
+    Here(Spool),
     There(BulkWriter, BulkReader),
 }
 
@@ -67,15 +70,15 @@ impl From<CalledOff> for Halt {
     }
 }
 
-struct Crew<'a> {
-    sinks: Vec<(NodeId, Sink<'a>)>,
+struct Crew {
+    sinks: Vec<(NodeId, Sink)>,
     hurry: Hurry,
     streams: Streams,
     sent_bytes: u64,
     written_bytes: u64,
 }
 
-pub fn write(
+pub async fn write(
     node: &Arc<Node>,
     flow: Flow,
     hurry: Hurry,
@@ -85,7 +88,7 @@ pub fn write(
 ) -> Outcome {
     let mut crew = Crew { sinks: Vec::new(), hurry, streams, sent_bytes: 0, written_bytes: 0 };
     let mut outcome = Outcome::failed(batch.len(), Vec::new());
-    match crew.run(node, flow, holders, batch) {
+    match crew.run(node, flow, holders, batch).await {
         Ok(answers) => {
             reach(Step::Synced);
             for ((errand, _), fate) in batch.iter().zip(&mut outcome.fates) {
@@ -124,10 +127,10 @@ pub fn write(
     outcome
 }
 
-impl<'a> Crew<'a> {
-    fn run(
+impl Crew {
+    async fn run(
         &mut self,
-        node: &'a Arc<Node>,
+        node: &Arc<Node>,
         flow: Flow,
         holders: &[(Holder, Option<String>)],
         batch: &[(Errand, Save)],
@@ -143,6 +146,7 @@ impl<'a> Crew<'a> {
             }
             let (sink, stamps) =
                 open(node, flow, *holder, address.as_deref(), &keys, &self.streams)
+                    .await
                     .map_err(|error| (holder.node, error))?;
             for (save, held) in saves.iter_mut().zip(stamps) {
                 save.base.take_if(|base| {
@@ -155,102 +159,108 @@ impl<'a> Crew<'a> {
             self.sinks.push((holder.node, sink));
         }
         for ((errand, _), save) in batch.iter().zip(saves) {
-            match self.capture(errand, save) {
+            match self.capture(errand, save).await {
                 Ok(()) => {}
                 Err(Halt::Thread) => errand.post(Session::thaw),
                 Err(Halt::Holder(holder, error)) => return Err((holder, error)),
             }
         }
         let commit = Deposit::Commit(node.controllers.seen());
-        if let Err(Halt::Holder(holder, error)) = self.deposit(&commit, &[]) {
+        if let Err(Halt::Holder(holder, error)) = self.deposit(&commit, &[]).await {
             return Err((holder, error));
         }
         reach(Step::Deposited);
         // This disk syncs first, while the other holder is doing the same.
         self.sinks.sort_by_key(|(_, sink)| matches!(sink, Sink::There(..)));
-        let commit = |(holder, sink)| match sink {
-            Sink::Here(intake) => Ok((holder, intake.commit(None))),
-            Sink::There(writer, mut reader) => {
-                let committed = reader.recv().map_err(|error| (holder, error))?;
-                let _ = writer.finish();
-                Ok((holder, committed))
-            }
-        };
-        self.sinks.drain(..).map(commit).collect()
+        let mut answers = Vec::new();
+        for (holder, sink) in self.sinks.drain(..) {
+            answers.push(match sink {
+                Sink::Here(spool) => (holder, spool.commit(None).await),
+                Sink::There(writer, mut reader) => {
+                    let committed = reader.recv().await.map_err(|error| (holder, error))?;
+                    let _ = writer.finish().await;
+                    (holder, committed)
+                }
+            });
+        }
+        Ok(answers)
     }
 
-    fn capture(&mut self, errand: &Errand, save: Save) -> Result<(), Halt> {
-        let mut scan = errand.scan()?;
+    async fn capture(&mut self, errand: &Errand, save: Save) -> Result<(), Halt> {
+        let mut scan = errand.scan().await?;
         let held = if save.base.is_some() {
             scan.present.difference(&errand.unsaved()?)
         } else {
             PageSet::default()
         };
-        self.deposit(&Deposit::Begin(errand.key, save), &[])?;
+        self.deposit(&Deposit::Begin(errand.key, save), &[]).await?;
         let unsaved_bytes = scan.present.difference(&held).bytes();
         let mut buffer = Buffer::default();
         if save.base.is_some() && unsaved_bytes <= SHORT_PAUSE_BYTES {
-            buffer.grow_to(errand, unsaved_bytes)?;
+            buffer.grow_to(errand, unsaved_bytes).await?;
         }
         let mut precopy = Precopy::new(held, ENOUGH_BYTES.max(buffer.bytes()));
         // What the first scan found written is already left out of `held`, and is not hot for that.
         scan.written = PageSet::default();
         while let Some(slice) = precopy.next(&scan.present, &scan.written) {
-            self.stream(errand, &slice)?;
-            scan = errand.scan()?;
+            self.stream(errand, &slice).await?;
+            scan = errand.scan().await?;
         }
-        buffer.grow_to(errand, precopy.missing(&scan.present, &PageSet::default()).bytes())?;
+        buffer.grow_to(errand, precopy.missing(&scan.present, &PageSet::default()).bytes()).await?;
 
-        let capture = errand.freeze(Purpose::Checkpoint)?;
-        let scan = errand.scan()?;
+        let capture = errand.freeze(Purpose::Checkpoint).await?;
+        let scan = errand.scan().await?;
         errand.mark_capture()?;
         reach(Step::Captured);
         let rest = precopy.missing(&scan.present, &scan.written);
-        buffer.grow_to(errand, rest.bytes())?;
+        buffer.grow_to(errand, rest.bytes()).await?;
         let mut buffered = Vec::new();
         for pages in rest.chunks(CHUNK_BYTES) {
             if let Some(chunk) = buffer.take(pages.bytes()) {
                 buffered.push((pages, chunk));
             } else {
                 self.hurry.raise();
-                self.stream(errand, &pages)?;
+                self.stream(errand, &pages).await?;
             }
         }
-        errand.read_each(&mut buffered)?;
+        let buffered = errand.read_each(buffered).await?;
         errand.post(Session::thaw);
         for (pages, chunk) in buffered {
-            self.deposit(&Deposit::Pages(pages), &chunk)?;
+            self.deposit(&Deposit::Pages(pages), &chunk).await?;
         }
-        let record = errand.stream_record(capture.record, capture.rest_bytes, |part| {
-            self.deposit(&Deposit::Part(part), &[])
-        })?;
+        let record = errand
+            .stream_record(capture.record, capture.rest_bytes, async |part| {
+                self.deposit(&Deposit::Part(part), &[]).await
+            })
+            .await?;
         let (present, log_from) = (scan.present, capture.log_end);
-        self.deposit(&Deposit::Finish { record, present, log_from }, &[])
+        self.deposit(&Deposit::Finish { record, present, log_from }, &[]).await
     }
 
-    fn stream(&mut self, errand: &Errand, pages: &PageSet) -> Result<(), Halt> {
+    async fn stream(&mut self, errand: &Errand, pages: &PageSet) -> Result<(), Halt> {
         let mut buffer = chunk_buffer();
-        pages.chunks(CHUNK_BYTES).try_for_each(|pages| {
-            let bytes = errand.read(&pages, &mut buffer)?;
-            self.deposit(&Deposit::Pages(pages), bytes)
-        })
+        for pages in pages.chunks(CHUNK_BYTES) {
+            let bytes = errand.read(&pages, &mut buffer).await?;
+            self.deposit(&Deposit::Pages(pages), bytes).await?;
+        }
+        Ok(())
     }
 
-    fn deposit(&mut self, deposit: &Deposit, bytes: &[u8]) -> Result<(), Halt> {
+    async fn deposit(&mut self, deposit: &Deposit, bytes: &[u8]) -> Result<(), Halt> {
         self.written_bytes += (bytes.len() * self.sinks.len()) as u64;
         for (holder, sink) in &mut self.sinks {
             match sink {
-                Sink::Here(intake) => intake.take(deposit, bytes),
+                Sink::Here(spool) => spool.take(deposit.clone(), bytes).await,
                 Sink::There(writer, _) => {
                     self.sent_bytes += match deposit {
                         Deposit::Part(part) | Deposit::Finish { record: part, .. } => part.len(),
                         _ => bytes.len(),
                     } as u64;
-                    let sent = writer.send(deposit).and_then(|()| writer.write_all(bytes));
-                    let flushed = sent.and_then(|()| {
-                        if matches!(deposit, Deposit::Commit(_)) { writer.flush() } else { Ok(()) }
-                    });
-                    flushed.map_err(|error| Halt::Holder(*holder, error))?;
+                    let blame = |error| Halt::Holder(*holder, error);
+                    write_pages(writer, deposit, bytes).await.map_err(blame)?;
+                    if matches!(deposit, Deposit::Commit(_)) {
+                        writer.flush().await.map_err(blame)?;
+                    }
                 }
             }
         }
@@ -259,22 +269,24 @@ impl<'a> Crew<'a> {
 }
 
 /// Reaches a holder, and learns which checkpoint it has of each thread.
-fn open<'a>(
-    node: &'a Arc<Node>,
+async fn open(
+    node: &Arc<Node>,
     flow: Flow,
     holder: Holder,
     address: Option<&str>,
     keys: &[ThreadKey],
     streams: &Streams,
-) -> io::Result<(Sink<'a>, Vec<Option<Stamp>>)> {
+) -> io::Result<(Sink, Vec<Option<Stamp>>)> {
     let (sink, stamps) = match address {
-        None => (Sink::Here(Intake::new(node)), holder::stamps(node, holder, keys)),
+        None => (Sink::Here(Spool::new(node, flow.tenant)), holder::stamps(node, holder, keys)),
         Some(address) => {
-            let (mut writer, mut reader) = node.endpoint.open(address, flow)?.split();
+            let (mut writer, mut reader) = node.endpoint.open(address, flow).await?.split();
             streams.add(holder.node, writer.abort_handle());
-            writer.send(&Opening::Save { holder, tenant: flow.tenant, keys: keys.to_vec() })?;
-            writer.flush()?;
-            let stamps = reader.recv()?;
+            writer
+                .send(&Opening::Save { holder, tenant: flow.tenant, keys: keys.to_vec() })
+                .await?;
+            writer.flush().await?;
+            let stamps = reader.recv().await?;
             (Sink::There(writer, reader), stamps)
         }
     };

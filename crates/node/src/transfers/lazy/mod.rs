@@ -4,6 +4,7 @@
 //! thread's memory is charged in full all the same. The worker treats it like a page that a post-copy
 //! has yet to bring: a thread that touches it is parked, and the node is told. The [`loader`] then
 //! reads it, with whatever [`Readahead`] expects next, and reads the rest when the node is quiet.
+//! A move first [preloads](preload) as many of them as it has time for.
 //!
 //! Invariants: a page is loaded at most once, and the worker changes neither an unloaded page nor its
 //! mapping, so a load never overwrites anything. Scans count unloaded pages as present and unwritten,
@@ -11,8 +12,10 @@
 //! fails a load, the thread is restored like any other whose memory was lost.
 
 mod loader;
+mod preload;
 
 pub use loader::Loader;
+pub use preload::{Preload, PreloadWait};
 
 use crate::replicas::disk_watch::DiskWatch;
 use crate::replicas::holder;
@@ -32,6 +35,8 @@ use tidewater_worker::host::Sender;
 /// A thread's unloaded pages, and where they are. Its [`Tracker`] keeps this until there are none.
 pub struct Unloaded {
     pub pages: PageSet,
+    /// Pages that are in place, though the worker has yet to hear so.
+    untold: Vec<Range<u64>>,
     checkpoint: Arc<Checkpoint>,
     worker: Sender,
     target: Target,
@@ -68,11 +73,43 @@ impl Unloaded {
     pub fn target(&self) -> Target {
         self.target.clone()
     }
+
+    fn tell_worker(&mut self) {
+        if !self.untold.is_empty() {
+            let delivered = Command::Delivered(std::mem::take(&mut self.untold).into());
+            self.worker.send(ToWorker::Thread(self.target.key.thread, delivered));
+        }
+    }
+}
+
+/// Each run of `read` that is in `wanted`, with its part of `bytes`, which hold all of `read`.
+fn parts<'a>(
+    read: &'a PageSet,
+    mut bytes: &'a [u8],
+    wanted: &'a PageSet,
+) -> impl Iterator<Item = (PageSet, &'a [u8])> {
+    read.runs().iter().flat_map(move |run| {
+        let run_bytes = bytes.split_off(..(run.end - run.start) as usize).expect("it was read");
+        let parts = PageSet::from_iter([run.clone()]).intersection(wanted).runs().to_vec();
+        parts.into_iter().map(move |part| {
+            let within = (part.start - run.start) as usize..(part.end - run.start) as usize;
+            (PageSet::from_iter([part]), &run_bytes[within])
+        })
+    })
 }
 
 impl Target {
     /// Puts in place those of `pages`, at most a chunk, that are still unloaded. It blocks.
     pub fn load(&self, pages: &PageSet, buffer: &mut [u8]) -> Result<(), CalledOff> {
+        self.load_quietly(pages, buffer)?;
+        let tracker = self.tracker.upgrade().ok_or(CalledOff)?;
+        tracker.lock().unloaded.iter_mut().for_each(Unloaded::tell_worker);
+        Ok(())
+    }
+
+    /// For pages that nobody waits for. Waking the worker costs its tenant CPU, so it hears of them with
+    /// the next that it asks for, or with the last.
+    fn load_quietly(&self, pages: &PageSet, buffer: &mut [u8]) -> Result<(), CalledOff> {
         let tracker = self.tracker.upgrade().ok_or(CalledOff)?;
         let look = |it: &Unloaded| (pages.intersection(&it.pages), it.checkpoint.clone());
         let wanted = tracker.lock().unloaded.as_ref().map(look);
@@ -90,21 +127,16 @@ impl Target {
     fn fill(&self, tracker: &mut Tracker, read: &PageSet, bytes: &[u8]) -> Result<(), CalledOff> {
         let memory = tracker.memory().ok_or(CalledOff)?;
         let Some(unloaded) = &mut tracker.unloaded else { return Ok(()) };
-        let mut rest = bytes;
-        for run in read.runs() {
-            let run_bytes = rest.split_off(..(run.end - run.start) as usize).expect("it was read");
-            for part in PageSet::from_iter([run.clone()]).intersection(&unloaded.pages).runs() {
-                let within = (part.start - run.start) as usize..(part.end - run.start) as usize;
-                let filled =
-                    memory.fill_missing(&PageSet::from_iter([part.clone()]), &run_bytes[within]);
-                filled.map_err(|_| CalledOff)?;
-            }
-        }
+        parts(read, bytes, &unloaded.pages)
+            .try_for_each(|(part, bytes)| memory.fill_missing(&part, bytes))
+            .map_err(|_| CalledOff)?;
         let filled = read.intersection(&unloaded.pages);
         unloaded.pages.remove(&filled);
+        unloaded.untold.extend_from_slice(filled.runs());
         self.unloaded_bytes.fetch_sub(filled.bytes(), Relaxed);
-        unloaded.worker.send(ToWorker::Thread(self.key.thread, Command::Delivered(filled)));
-        tracker.unloaded.take_if(|unloaded| unloaded.pages.is_empty());
+        if let Some(mut unloaded) = tracker.unloaded.take_if(|unloaded| unloaded.pages.is_empty()) {
+            unloaded.tell_worker();
+        }
         Ok(())
     }
 
@@ -128,7 +160,7 @@ impl Target {
 impl Session {
     /// Leaves `pages` of a thread that is about to land in the checkpoint. The worker must be told
     /// that they are missing.
-    pub fn leave_unloaded(&mut self, key: ThreadKey, mut checkpoint: Checkpoint, pages: PageSet) {
+    pub fn leave_unloaded(&mut self, key: ThreadKey, checkpoint: Arc<Checkpoint>, pages: PageSet) {
         let Some(worker) = self.worker(key.job).filter(|_| !pages.is_empty()) else { return };
         let (worker, session) = (worker.sender.clone(), self.handle.clone());
         let (tenant, disk) = (self.hosted(key.job).job.tenant, self.node.disk.clone());
@@ -142,9 +174,8 @@ impl Session {
             pages: pages.clone(),
             faults_left: 2 * pages.bytes() / PAGE_BYTES,
         }));
-        checkpoint.drop_record();
-        let checkpoint = Arc::new(checkpoint);
-        copy.tracker.lock().unloaded = Some(Unloaded { pages, checkpoint, worker, target });
+        let untold = Vec::new();
+        copy.tracker.lock().unloaded = Some(Unloaded { pages, untold, checkpoint, worker, target });
     }
 
     /// For a disk that has hung. The threads are restored from their other holders.

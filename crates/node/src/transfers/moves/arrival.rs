@@ -8,6 +8,7 @@ use crate::session::Session;
 use crate::transfers::errand::{Errand, Kind, Waiting};
 use crate::transfers::streams::{Offer, OfferId, Receipt, Release};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tidewater_model::units::Size;
 use tidewater_model::{Job, NodeId, PAGE_BYTES, PageSet, ThreadKey};
@@ -45,8 +46,8 @@ pub(super) struct Released {
     pub release: Release,
     pub size_bytes: u64,
     pub at: Instant,
-    /// The pages that were not sent, because this checkpoint has them.
-    pub on_disk: Option<(Checkpoint, PageSet)>,
+    /// The pages that were neither sent nor preloaded, and the checkpoint that has them.
+    pub on_disk: Option<(Arc<Checkpoint>, PageSet)>,
 }
 
 impl Landing {

@@ -1,12 +1,11 @@
 //! Drives the [`Dispatcher`]: tells it of orders and of the threads, and opens the lanes that it asks for.
 
-use super::lane_thread;
 use super::send::{self, Signal};
 use crate::session::Session;
 use crate::transfers::streams::Opening;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use tidewater_model::{JobId, NodeId, ThreadId, ThreadKey};
 use tidewater_protocol::custody::Phase;
@@ -19,6 +18,7 @@ use tidewater_protocol::lanes;
 use tidewater_protocol::wire::control::Order;
 use tidewater_protocol::wire::peer::Reply;
 use tidewater_transport::{Class, Responder};
+use tokio::sync::mpsc;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 
@@ -31,9 +31,9 @@ pub struct Outgoing {
     is_review_due: bool,
 }
 
-/// One stream, and the kernel thread that feeds it.
+/// One stream, and the task that feeds it.
 struct Lane {
-    signals: mpsc::Sender<Signal>,
+    signals: mpsc::UnboundedSender<Signal>,
     /// Since the dispatcher was last told.
     sent_bytes: Arc<AtomicU64>,
 }
@@ -251,21 +251,20 @@ impl Session {
         let flow = hosted.flow(Class::Move);
         let opening =
             Opening::Move { job: Box::new((*hosted.job).clone()), from: self.seat.node, to };
-        let ((signals, inbox), sent_bytes) = (mpsc::channel(), Arc::<AtomicU64>::default());
+        let ((signals, inbox), sent_bytes) =
+            (mpsc::unbounded_channel(), Arc::<AtomicU64>::default());
         let lane = Lane { signals: signals.clone(), sent_bytes: sent_bytes.clone() };
         self.moves.outgoing.lanes.insert(id, lane);
         let (node, handle) = (self.node.clone(), self.handle.clone());
         let counted = node.lanes.count_outgoing();
-        let started =
-            lane_thread().spawn(move || {
-                let _counted = counted;
-                if let Err(error) = node.endpoint.open(&address, flow).and_then(|stream| {
-                    send::run(stream, &node, &opening, &sent_bytes, signals, inbox)
-                }) {
-                    tracing::info!("moves to {address} broke off: {error}");
-                    handle.post(move |session| session.halt_batch(id.batch));
-                }
-            });
+        let started = self.node.pool.spawn(flow, async move || {
+            let _counted = counted;
+            let path = send::Path { address: address.clone(), flow, sent_bytes };
+            if let Err(error) = send::run(&node, path, &opening, signals, inbox).await {
+                tracing::info!("moves to {address} broke off: {error}");
+                handle.post(move |session| session.halt_batch(id.batch));
+            }
+        });
         if let Err(error) = started {
             tracing::warn!("cannot start a kernel thread for moves: {error}");
             self.handle.post(move |session| session.halt_batch(id.batch));

@@ -4,7 +4,8 @@
 //! 2. [`departure`] records the intent, and [`send`] offers each thread down a *lane*, or stream.
 //! 3. At the other end [`mod@receive`] has [`arrival`] reserve room, and says which pages
 //!    the disk there holds. Those are not sent, and are loaded [lazily](crate::transfers::lazy).
-//! 4. [`ship`] copies the rest and releases the thread, and [`arrival`] lands it. It then has a [`respite`].
+//! 4. [`ship`] copies the rest, over several [`stripes`] if it is much, to the thread's [`inflow`].
+//! 5. It releases the thread, and [`arrival`] lands it. The thread then has a [`respite`].
 //!
 //! The decisions are state machines in `tidewater_protocol`: `dispatch` says which thread goes down which
 //! lane, `migration` which pages go when, and `custody` who may run the thread at each step.
@@ -12,6 +13,7 @@
 mod arrival;
 mod departure;
 mod dispatch;
+mod inflow;
 mod method;
 mod open_lanes;
 mod parking;
@@ -19,9 +21,11 @@ mod receive;
 mod respite;
 mod send;
 mod ship;
+mod stripes;
 mod turns;
 
 pub use arrival::Landing;
+pub use inflow::{Inflows, receive_stripe};
 pub use method::Method;
 pub use open_lanes::OpenLanes;
 pub use receive::receive;
@@ -39,12 +43,6 @@ const ARRIVALS_KEPT_FOR: Duration = Duration::from_secs(600);
 const LULL: Duration = Duration::from_millis(500);
 /// Past this, a run of moves holds up no more checkpoints.
 const RIGHT_OF_WAY: Duration = Duration::from_secs(15);
-
-/// A lane may wait long for other work, such as the writing of a job's files. So it has kernel threads
-/// of its own, and takes none from the pool that does that work.
-fn lane_thread() -> std::thread::Builder {
-    std::thread::Builder::new().name("lane".into())
-}
 
 #[derive(Default)]
 pub struct State {

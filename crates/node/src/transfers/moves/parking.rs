@@ -8,9 +8,11 @@
 
 use super::send::Lane;
 use crate::session::Session;
+use crate::transfers::buffers::chunk_buffer;
 use crate::transfers::errand::{CHUNK_BYTES, Errand};
 use crate::transfers::streams::OfferId;
 use std::io;
+use std::sync::Arc;
 use tidewater_model::{PageSet, ThreadKey};
 use tidewater_protocol::migration::{LONG_PAUSE_BYTES, Source, Step};
 use tidewater_storage::Spill;
@@ -19,7 +21,7 @@ use tidewater_storage::Spill;
 pub struct Parked {
     pub id: OfferId,
     pub source: Source,
-    pub spill: Spill,
+    pub spill: Arc<Spill>,
 }
 
 impl Session {
@@ -37,30 +39,35 @@ impl Session {
 }
 
 /// One that the link would carry in a moment is not worth it.
-pub fn should_park(errand: &Errand, lacking_bytes: u64) -> bool {
-    lacking_bytes > LONG_PAUSE_BYTES && errand.query(Session::claim_parking).unwrap_or(false)
+pub async fn should_park(errand: &Errand, lacking_bytes: u64) -> bool {
+    lacking_bytes > LONG_PAUSE_BYTES && errand.query(Session::claim_parking).await.unwrap_or(false)
 }
 
 impl Lane<'_> {
     /// The thread must be frozen. `None` if the disk will not take the pages.
-    pub(super) fn spill(&mut self, errand: &Errand, pages: &PageSet) -> Option<Spill> {
-        let mut write = || {
-            let mut spill = Spill::create(&self.node.dir)?;
+    pub(super) async fn spill(&mut self, errand: &Errand, pages: &PageSet) -> Option<Spill> {
+        let (pool, dir) = (&self.node.pool, self.node.dir.clone());
+        let write = async {
+            let mut spill = pool.blocking(errand.tenant, move || Spill::create(&dir)).await?;
             for pages in pages.chunks(CHUNK_BYTES) {
-                let bytes = errand.read(&pages, &mut self.buffer);
-                spill.append(&pages, bytes.map_err(|_| io::Error::other("it was called off"))?)?;
+                let mut buffer = chunk_buffer();
+                let read = errand.read(&pages, &mut buffer).await;
+                let len = read.map_err(|_| io::Error::other("it was called off"))?.len();
+                let append = move || spill.append(&pages, &buffer[..len]).map(|()| spill);
+                spill = pool.blocking(errand.tenant, append).await?;
             }
             io::Result::Ok(spill)
         };
         let (key, bytes) = (errand.key, pages.bytes());
-        write()
+        write
+            .await
             .inspect(|_| tracing::info!("parked {bytes} bytes of thread {key} on the disk"))
             .inspect_err(|error| tracing::warn!("cannot park thread {key}: {error}"))
             .ok()
     }
 
     /// Sends a little of the thread that was parked first.
-    pub(super) fn send_parked(&mut self) -> io::Result<()> {
+    pub(super) async fn send_parked(&mut self) -> io::Result<()> {
         let Some(Parked { id, source, spill }) = self.parked.front_mut() else { return Ok(()) };
         let id = *id;
         self.shared.faults.lock().remove(&id).into_iter().for_each(|at| source.on_fault(at));
@@ -68,8 +75,11 @@ impl Lane<'_> {
             self.parked.pop_front();
             return Ok(());
         };
-        spill.read(&pages, &mut self.buffer[..pages.bytes() as usize])?;
-        self.send_buffer(id, pages)?;
-        self.writer.flush()
+        let (spill, wanted, mut buffer) = (spill.clone(), pages.clone(), chunk_buffer());
+        let read =
+            move || spill.read(&wanted, &mut buffer[..wanted.bytes() as usize]).map(|()| buffer);
+        self.buffer = self.node.pool.blocking(self.tenant, read).await?;
+        self.send_buffer(id, pages).await?;
+        self.writer.flush().await
     }
 }

@@ -1,26 +1,26 @@
-//! The source's end of a lane: offers threads, and chooses what the link carries next. All of it blocks.
+//! The source's end of a lane: offers threads, and chooses what the link carries next.
 //!
 //! A warm thread is [shipped](super::ship) once the destination has said which pages its disk holds.
 //!
 //! Invariant: every frame names its offer, and one about an offer that has been withdrawn changes nothing.
 
-use super::lane_thread;
 use super::parking::{Parked, should_park};
+use super::stripes::Stripes;
 use crate::Node;
-use crate::cpu::Prompt;
 use crate::session::Session;
+use crate::transfers::buffers::{Buffer, chunk_buffer};
 use crate::transfers::errand::{CalledOff, Errand};
-use crate::transfers::streams::{Offer, OfferId, Opening, Receipt, Shipment, chunk_buffer};
+use crate::transfers::streams::{Offer, OfferId, Opening, Receipt, Shipment};
 use parking_lot::Mutex;
 use std::collections::{HashMap, VecDeque};
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 use tidewater_model::{NodeId, PageSet, TenantId, ThreadId};
 use tidewater_sabotage::{Step, reach};
-use tidewater_storage::Block;
-use tidewater_transport::{BulkReader, BulkStream, BulkWriter, Urge};
+use tidewater_transport::{BulkReader, BulkWriter, Flow, Urge};
+use tokio::sync::{mpsc, watch};
 
 /// A thread whose destination takes longer than this to open its checkpoint is sent in full.
 const DISK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -34,6 +34,15 @@ pub struct Cargo {
     pub timeout: Duration,
 }
 
+/// Where a lane and its stripes go.
+#[derive(Clone)]
+pub struct Path {
+    pub address: String,
+    pub flow: Flow,
+    /// Counts what is sent, from which the destination's speed is known.
+    pub sent_bytes: Arc<AtomicU64>,
+}
+
 pub enum Signal {
     /// With about how much the lane has left to send, this thread included.
     Cargo(Box<Cargo>, u64),
@@ -41,6 +50,7 @@ pub enum Signal {
     Left(ThreadId),
     Accepted(OfferId, bool),
     Held(OfferId, PageSet),
+    Preloaded(OfferId),
     Turn(OfferId, bool),
     Refused(OfferId, Option<String>),
     Broken(io::Error),
@@ -74,6 +84,7 @@ pub(super) struct Berth {
     pub post_copy: bool,
     /// It has been told of unchanged pages, and has yet to say which of them it holds.
     is_looking: bool,
+    is_preloading: bool,
     /// About what must be sent.
     bytes: u64,
     /// The pages on its disk, as they were at the offer's scan.
@@ -81,14 +92,14 @@ pub(super) struct Berth {
 }
 
 pub(super) struct Lane<'a> {
-    pub node: &'a Node,
+    pub node: &'a Arc<Node>,
     pub tenant: TenantId,
     pub writer: BulkWriter,
     pub urge: Urge,
-    pub buffer: Block,
-    /// Counts what is sent, from which the destination's speed is known.
-    pub sent_bytes: &'a AtomicU64,
-    inbox: mpsc::Receiver<Signal>,
+    pub buffer: Buffer,
+    pub path: Path,
+    pub stripes: Stripes,
+    inbox: mpsc::UnboundedReceiver<Signal>,
     /// Threads that have been offered, and neither sent in full nor withdrawn.
     pub offered: HashMap<OfferId, Errand>,
     /// In the order of the offers.
@@ -107,19 +118,18 @@ pub(super) struct Shared {
     pub faults: Mutex<HashMap<OfferId, u64>>,
 }
 
-pub fn run(
-    stream: BulkStream,
-    node: &Node,
+pub async fn run(
+    node: &Arc<Node>,
+    path: Path,
     opening: &Opening,
-    sent_bytes: &AtomicU64,
-    signals: mpsc::Sender<Signal>,
-    inbox: mpsc::Receiver<Signal>,
+    signals: mpsc::UnboundedSender<Signal>,
+    inbox: mpsc::UnboundedReceiver<Signal>,
 ) -> io::Result<()> {
     let Opening::Move { job, to, .. } = opening else { unreachable!("a lane opens with a move") };
-    let _prompt = Prompt::begin();
-    let abort = stream.abort_handle();
-    let (mut writer, reader) = stream.split();
-    writer.send(opening)?;
+    let (mut writer, reader) = node.endpoint.open(&path.address, path.flow).await?.split();
+    let abort = writer.abort_handle();
+    writer.send(opening).await?;
+    let synced = watch::Sender::new(0);
     let (shared, offered, berths) = Default::default();
     let mut lane = Lane {
         node,
@@ -127,7 +137,8 @@ pub fn run(
         writer,
         urge: Urge::default(),
         buffer: chunk_buffer(),
-        sent_bytes,
+        path,
+        stripes: Stripes::new(synced.subscribe()),
         inbox,
         offered,
         berths,
@@ -135,24 +146,30 @@ pub fn run(
         ended: false,
         shared: &shared,
     };
-    std::thread::scope(|scope| {
-        let listener =
-            lane_thread().spawn_scoped(scope, || listen(reader, to.node, &shared, signals));
-        let listener = listener.inspect_err(|_| abort.abort())?;
-        let result = lane.serve().inspect_err(|_| abort.abort());
-        listener.join().expect("listening does not panic");
-        result.and_then(|()| lane.writer.finish())
-    })
+    let serving = async { lane.serve().await.inspect_err(|_| abort.abort()) };
+    let ((), served) = tokio::join!(listen(reader, to.node, &shared, signals, synced), serving);
+    served?;
+    lane.writer.finish().await
 }
 
-fn listen(mut reader: BulkReader, to: NodeId, shared: &Shared, signals: mpsc::Sender<Signal>) {
+async fn listen(
+    mut reader: BulkReader,
+    to: NodeId,
+    shared: &Shared,
+    signals: mpsc::UnboundedSender<Signal>,
+    synced: watch::Sender<u64>,
+) {
     loop {
-        let signal = match reader.recv() {
+        let signal = match reader.recv().await {
             Ok(Receipt::End) => return,
             Ok(Receipt::Landed(id)) => {
                 if let Some(errand) = shared.released.lock().remove(&id) {
                     errand.post(move |session, key| session.on_landed(key, to));
                 }
+                continue;
+            }
+            Ok(Receipt::Synced(serial)) => {
+                synced.send_replace(serial);
                 continue;
             }
             Ok(Receipt::Fault(id, address)) => {
@@ -161,6 +178,7 @@ fn listen(mut reader: BulkReader, to: NodeId, shared: &Shared, signals: mpsc::Se
             }
             Ok(Receipt::Accepted { offer: id, post_copy }) => Signal::Accepted(id, post_copy),
             Ok(Receipt::Held(id, pages)) => Signal::Held(id, pages),
+            Ok(Receipt::Preloaded(id)) => Signal::Preloaded(id),
             Ok(Receipt::Turn(id, given)) => Signal::Turn(id, given),
             Ok(Receipt::Refused(id, why)) => Signal::Refused(id, why),
             Err(error) => return drop(signals.send(Signal::Broken(error))),
@@ -170,80 +188,90 @@ fn listen(mut reader: BulkReader, to: NodeId, shared: &Shared, signals: mpsc::Se
 }
 
 impl Lane<'_> {
-    fn serve(&mut self) -> io::Result<()> {
+    async fn serve(&mut self) -> io::Result<()> {
         loop {
-            self.catch_up()?;
-            self.withdraw_unanswered()?;
+            self.catch_up().await?;
+            self.withdraw_unanswered().await?;
             if self.ended && self.parked.is_empty() {
-                return self.writer.send(&Shipment::End).and_then(|()| self.writer.flush());
+                self.writer.send(&Shipment::End).await?;
+                return self.writer.flush().await;
             }
-            let ready = self
-                .berths
-                .iter()
-                .position(|it| it.accepted && !it.is_looking && self.may_begin(it));
-            match ready.and_then(|at| self.berths.remove(at)) {
-                Some(berth) => self.attempt(berth.id, |lane, errand| lane.ship(errand, berth))?,
-                None if self.parked.is_empty() => self.rest()?,
-                None => self.send_parked()?,
+            match self.next_ready().await {
+                Some(berth) => {
+                    self.attempt(berth.id, async |lane, errand| lane.ship(errand, berth).await)
+                        .await?
+                }
+                None if self.parked.is_empty() => self.rest().await?,
+                None => self.send_parked().await?,
             }
         }
     }
 
-    fn withdraw_unanswered(&mut self) -> io::Result<()> {
+    async fn withdraw_unanswered(&mut self) -> io::Result<()> {
         let now = Instant::now();
         let is_late = |berth: &&Berth| !berth.accepted && now > berth.offered_at + berth.timeout;
         let late = self.berths.iter().filter(is_late).map(|berth| (berth.id, berth.timeout));
         for (id, timeout) in Vec::from_iter(late) {
-            self.attempt(id, |_, errand| {
+            self.attempt(id, async |_, errand| {
                 errand.post(move |session, key| session.on_unanswered_offer(key, timeout));
                 Err(Halt::Thread)
-            })?;
+            })
+            .await?;
         }
         Ok(())
     }
 
     /// A parked thread is stalled, so only one that is to be parked too goes ahead of its pages.
-    fn may_begin(&self, berth: &Berth) -> bool {
-        self.parked.is_empty()
-            || berth.post_copy && should_park(&self.offered[&berth.id], berth.bytes)
-    }
-
-    fn rest(&mut self) -> io::Result<()> {
-        self.writer.flush()?;
-        match self.inbox.recv_timeout(DISK_TIMEOUT) {
-            Ok(signal) => return self.hear(signal),
-            Err(RecvTimeoutError::Timeout) => {
-                self.berths.iter_mut().for_each(|berth| berth.is_looking &= !berth.accepted);
+    async fn next_ready(&mut self) -> Option<Berth> {
+        for (at, it) in self
+            .berths
+            .iter()
+            .enumerate()
+            .filter(|(_, it)| it.accepted && !it.is_looking && !it.is_preloading)
+        {
+            if self.parked.is_empty()
+                || it.post_copy && should_park(&self.offered[&it.id], it.bytes).await
+            {
+                return self.berths.remove(at);
             }
-            Err(RecvTimeoutError::Disconnected) => self.ended = true,
+        }
+        None
+    }
+
+    async fn rest(&mut self) -> io::Result<()> {
+        self.writer.flush().await?;
+        match tokio::time::timeout(DISK_TIMEOUT, self.inbox.recv()).await {
+            Ok(Some(signal)) => return self.hear(signal).await,
+            Ok(None) => self.ended = true,
+            Err(_) => self.berths.iter_mut().for_each(|berth| berth.is_looking &= !berth.accepted),
         }
         Ok(())
     }
 
-    /// Deals with the signals that have come, without waiting for more.
-    pub fn catch_up(&mut self) -> io::Result<()> {
+    /// Deals with the signals that have come, without waiting for more. Their offers leave together.
+    pub async fn catch_up(&mut self) -> io::Result<()> {
         while let Ok(signal) = self.inbox.try_recv() {
-            self.hear(signal)?;
+            self.hear(signal).await?;
         }
-        Ok(())
+        self.writer.flush().await
     }
 
     /// Waits for the answer to [`Shipment::AskTurn`].
-    pub fn hear_turn(&mut self, id: OfferId) -> Result<bool, Halt> {
+    pub async fn hear_turn(&mut self, id: OfferId) -> Result<bool, Halt> {
         while self.offered.contains_key(&id) {
-            match self.inbox.recv().map_err(|_| Halt::Thread)? {
+            match self.inbox.recv().await.ok_or(Halt::Thread)? {
                 Signal::Turn(whose, given) if whose == id => return Ok(given),
-                signal => self.hear(signal)?,
+                signal => self.hear(signal).await?,
             }
         }
         Err(Halt::Thread)
     }
 
-    fn hear(&mut self, signal: Signal) -> io::Result<()> {
+    async fn hear(&mut self, signal: Signal) -> io::Result<()> {
         match signal {
             Signal::Cargo(cargo, backlog_bytes) => {
                 self.urge.backlog_bytes = backlog_bytes;
-                self.offer(*cargo)?
+                self.offer(*cargo).await?
             }
             Signal::Accepted(id, post_copy) => {
                 if let Some(berth) = self.berth(id) {
@@ -252,8 +280,12 @@ impl Lane<'_> {
             }
             Signal::Held(id, pages) => {
                 if let Some(berth) = self.berth(id) {
-                    (berth.held, berth.is_looking) = (pages, false);
+                    (berth.is_looking, berth.is_preloading) = (false, !pages.is_empty());
+                    berth.held = pages;
                 }
+            }
+            Signal::Preloaded(id) => {
+                self.berth(id).into_iter().for_each(|it| it.is_preloading = false)
             }
             Signal::Refused(id, why) => {
                 if let Some(errand) = self.strike_off(id) {
@@ -262,7 +294,7 @@ impl Lane<'_> {
             }
             Signal::Left(thread) => {
                 if let Some(&id) = self.offered.keys().find(|id| id.thread == thread) {
-                    self.attempt(id, |_, _| Err(Halt::Thread))?;
+                    self.attempt(id, async |_, _| Err(Halt::Thread)).await?;
                 }
             }
             // Its thread has been withdrawn since it asked.
@@ -283,33 +315,33 @@ impl Lane<'_> {
     }
 
     /// Takes a step for an offered thread. If it cannot, the thread is withdrawn and stays here.
-    fn attempt(
+    async fn attempt(
         &mut self,
         id: OfferId,
-        step: impl FnOnce(&mut Self, &Errand) -> Result<(), Halt>,
+        step: impl AsyncFnOnce(&mut Self, &Errand) -> Result<(), Halt>,
     ) -> io::Result<()> {
         let Some(errand) = self.offered.get(&id).cloned() else { return Ok(()) };
-        match step(self, &errand) {
+        match step(self, &errand).await {
             Ok(()) => Ok(()),
             Err(Halt::Stream(error)) => Err(error),
             Err(Halt::Thread) => {
                 self.strike_off(id);
                 errand.post(Session::abort_departure);
-                self.writer.send(&Shipment::Withdraw(id))
+                self.writer.send(&Shipment::Withdraw(id)).await
             }
         }
     }
 
-    fn offer(&mut self, Cargo { errand, mut offer, warm, timeout }: Cargo) -> io::Result<()> {
+    async fn offer(&mut self, Cargo { errand, mut offer, warm, timeout }: Cargo) -> io::Result<()> {
         let id = offer.id;
         // It is back here, so an earlier move of it has failed.
         self.parked.retain(|parked| parked.id.thread != id.thread);
         self.shared.faults.lock().retain(|faulted, _| faulted.thread != id.thread);
         self.offered.insert(id, errand);
-        self.attempt(id, |lane, errand| {
+        self.attempt(id, async |lane, errand| {
             // From this scan on, a page that is written counts as hot. The next is the first that
             // `ship` takes, so it sees every write that could have overtaken a page in the berth.
-            let scan = errand.scan()?;
+            let scan = errand.scan().await?;
             if warm {
                 offer.unchanged = scan.present.difference(&errand.unsaved()?);
             }
@@ -323,13 +355,17 @@ impl Lane<'_> {
                 timeout,
                 post_copy,
                 is_looking,
+                is_preloading: false,
                 bytes,
                 held,
             });
-            lane.writer.send(&Shipment::Offer(offer))?;
-            lane.writer.flush()?;
+            lane.writer.send(&Shipment::Offer(offer)).await?;
+            if lane.inbox.is_empty() {
+                lane.writer.flush().await?;
+            }
             reach(Step::Offered);
             Ok(())
         })
+        .await
     }
 }

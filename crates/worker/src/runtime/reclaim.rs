@@ -1,0 +1,53 @@
+//! Frees the memory of threads that have left, a little at a time.
+//!
+//! Unmapping takes the kernel a millisecond for every few megabytes, and the next thread's freeze would
+//! wait behind it. So the control thread does it in short steps, between the node's commands.
+//!
+//! Invariant: `Dropped` is said only once the memory is free, and before any addresses are mapped anew.
+
+use super::uplink::Uplink;
+use crate::space::Backing;
+use parking_lot::Mutex;
+use std::collections::VecDeque;
+use tidewater_model::{PageSet, ThreadId};
+use tidewater_protocol::wire::worker::{Event, FromWorker};
+
+const STEP_BYTES: u64 = 2 << 20;
+
+/// The node counts each thread's memory until it is `Dropped`, which bounds the queue.
+#[derive(Default)]
+pub struct Reclaimer(Mutex<VecDeque<Departed>>);
+
+struct Departed {
+    id: ThreadId,
+    backing: Backing,
+    steps: Vec<PageSet>,
+}
+
+impl Reclaimer {
+    /// `pages` are where most of its memory is. Any other is freed in the last step.
+    pub fn add(&self, id: ThreadId, backing: Backing, pages: &PageSet) {
+        let steps = pages.chunks(STEP_BYTES).skip(1).collect();
+        self.0.lock().push_back(Departed { id, backing, steps });
+    }
+
+    /// Says whether there is more to do.
+    pub fn step(&self, uplink: &Uplink) -> bool {
+        let mut queue = self.0.lock();
+        let Some(Departed { id, backing, steps }) = queue.front_mut() else { return false };
+        match steps.pop() {
+            // Whatever this fails to free is unmapped all the same.
+            Some(pages) => pages.runs().iter().for_each(|run| _ = backing.discard(run.clone())),
+            None => {
+                let dropped = FromWorker::Thread(*id, Event::Dropped);
+                queue.pop_front();
+                uplink.push(&dropped);
+            }
+        }
+        !queue.is_empty()
+    }
+
+    pub fn finish(&self, uplink: &Uplink) {
+        while self.step(uplink) {}
+    }
+}

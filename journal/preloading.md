@@ -1,0 +1,27 @@
+# Preloading: a warm thread's pages are read before it is stopped
+
+## The problem
+
+With [lazy loading](lazy-loading.md), `spike` had a `working_s` of 4.6 to 10.2 and pauses of up to 3 s. Two traces showed why.
+
+**With a quick disk,** `spike-half` had a handover of 1.86 s and a p99 pause of 64 ms. The first thread landed after 0.48 s. The rest took 1.15 s, on the link of
+one receiver that was given 211 of the 462. A thread then cost its new node 3 ms of CPU in loads that it waited for, and 13 ms in background loads, since
+what it had left was in scraps. For four seconds that took two cores, and the workers' control threads went from 0.4 cores to 0.7.
+
+**With a slow disk,** which was eight nodes and 950 threads behind a limit of 25,000 reads a second, the handover took 5.4 s. It was bound by the links,
+since 100 of its 565 moves were cold. The long pauses were not in the handover, where a thread faults only when its turn for a CPU comes. They were in the
+regrowth, where every thread runs at once and they all queue for the disk. Those threads had been running well where they were.
+
+## What was built
+
+- The destination reads the checkpoint into the prepared thread from the offer until the release. Large reads in order cost far less than scattered ones.
+- An urgent move waits 25 ms for that, and is lazy about the rest. A move is urgent if its job is giving up the node, memory is short, or a user asked for it.
+- Any other move also waits until the disk has turned to it, which it does only when no landed thread is waiting. The disk so sets the pace of a regrowth.
+- Checkpoints' indexes are read ahead of all pages, and several at once. A lane used to open them one after another, behind the loads.
+- The background reader waits for a second of quiet, and wakes the worker once for a thread, and not for each chunk.
+- The worker frees a departed thread 2 MiB at a time, between commands. A kernel thread for that would have been one more in every worker, and its `munmap` would still hold the lock that the next arrival needs.
+
+## What was not built
+
+Loading just the working set needs to know which pages a thread *reads*. Idle page tracking needs root, and this kernel lacks it. Protecting the pages
+would make the worker's own reads of a thread's buffers fault. With that set, a checkpoint could keep those pages together, and an urgent move could load them in a few reads.
