@@ -10,10 +10,10 @@ When its turn came it crawled, so the other was seen waiting, and lost its weigh
 **The fix that was tried.** Threads keep that weight whenever they want less than their even part. Until they wake it takes nothing from anybody.
 
 **Undone.** A fault campaign (seed 1124729098) then missed P4 by 19.2%. With that seed on a crowded machine, ten runs side by side with each build were 4 to 22% out with this fix and [its sibling](thread-tours-crowded-nodes.md), 11.7% on average,
-and 4 to 13% without, 9.2% on average. Five and four of them missed. That is weak evidence, and it does not say which of the two was to blame. But both bugs had been seen only on the model, so both fixes were taken out again, and **this bug is open.**
-[A likely cause of that miss](ceilings-starve-light-tenants.md) has since been found elsewhere. This fix has not been tried again.
+and 4 to 13% without, 9.2% on average. Five and four of them missed. That is weak evidence, and it does not say which of the two was to blame. But both bugs had been seen only on the model, so both fixes were taken out again.
+[A likely cause of that miss](ceilings-starve-light-tenants.md) has since been found elsewhere. The fix was put back once the ceilings had gone.
 
-**Test.** `known_issue_threads_that_were_last_seen_waiting_keep_their_weight`. With the fix, load 10 was 7.5% out.
+**Test.** `threads_that_were_last_seen_waiting_keep_their_weight`. With the fix, load 10 was 7.5% out.
 
 **Cost.** None was seen on the whole. On the model, 101 of 240 loads miss P4 where 104 did. Any change to the weights moves single loads both ways: the one that lost most among the first 120 went from 8% out to 23%.
 The bug was not looked for on real processes.

@@ -226,7 +226,7 @@ mod tests {
         assert_eq!(played.error.unwrap(), played.figures.net.net_error.unwrap());
     }
 
-    /// Seeds 0, 1, 5, 10, 11, 13, 18 and 20 miss. `cargo xtask random SEED --explain` shows one.
+    /// Seeds 0, 1, 3, 5, 7, 13, 18 and 20 miss. `cargo xtask random SEED --explain` shows one.
     #[test]
     #[ignore = "expected to fail"]
     fn known_issue_every_random_load_is_shared_fairly() {

@@ -116,8 +116,7 @@ fn one_checkpoint_does_not_hide_the_naps_of_a_job_that_runs_freely() {
 }
 
 #[test]
-#[ignore = "expected to fail"]
-fn known_issue_threads_that_were_last_seen_waiting_keep_their_weight() {
+fn threads_that_were_last_seen_waiting_keep_their_weight() {
     let mut scene = Scene::new(&[4, 4]);
     let waiting = Activity { cpus: 0.01, runnable: 0.01, busy: 0.5, waits_per_s: 0.0 };
     scene.report(3, &[full(4.0, 0.0), waiting]);

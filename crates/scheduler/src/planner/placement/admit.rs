@@ -172,7 +172,8 @@ impl Layout {
             part if self.lots_at[at].iter().any(is_rigid) => 2.0 * part,
             part => part,
         };
-        let fullness = (load.bytes + threads * each.bytes) / site.memory_bytes;
+        let held_bytes = load.bytes - self.reclaimable_bytes(job.tenant, at);
+        let fullness = (held_bytes + threads * each.bytes) / site.memory_bytes;
         let tightness = (fullness - USABLE_MEMORY).max(0.0);
         let is_away = !self.is_at_home(job.tenant, at);
         level

@@ -7,7 +7,7 @@ use super::gaps::Gaps;
 use super::layout::{Layout, Load};
 use super::{least, payoff};
 use crate::parameters::{
-    CONFIRM_S, DEAD_BAND, MEMORY_S, READING_S, TOLERANCE, WIDTH, ratio, smooth,
+    CONFIRM_S, DEAD_BAND, MEMORY_S, READING_S, TOLERANCE, USABLE_MEMORY, WIDTH, ratio, smooth,
 };
 use crate::planner::survey::{Site, Work};
 use std::collections::{BTreeSet, VecDeque};
@@ -221,6 +221,8 @@ impl Scale {
             let taste = layout.distance(lot, to) + DEAD_BAND * f64::from(is_new != wants_new);
             level + if level <= 1.0 + self.band { taste - 1.0 } else { 0.0 }
         };
+        // Threads that are short of their share may take the memory that is kept for growth.
+        let fullness = if self.is_firm { 1.0 } else { USABLE_MEMORY };
         let most_firm = if job.rigid && !self.is_firm { layout.usable_part(lot.job) } else { 1.0 };
         let will_do = |to: usize| {
             let overloads = !self.is_firm
@@ -231,7 +233,7 @@ impl Scale {
             self.helps(layout, from, to, self.of(&unit))
                 && self.is_overdue(layout, index, from, to)
                 && !(overloads || idles)
-                && layout.has_spare_room(&lots, to)
+                && layout.has_room(&lots, to, fullness)
         };
         let to = least(layout.sites(), key, will_do)?;
         if !is_whole {
@@ -239,7 +241,7 @@ impl Scale {
             let even = (self.level(layout, from) - self.level(layout, to))
                 / (1.0 / sites[from].cpus + 1.0 / sites[to].cpus);
             let cpus = if off(to) < -self.of(each) { off(from).min(-off(to)) } else { even };
-            lots[0].1 = ((cpus / self.of(each)) as u64).clamp(1, layout.spare_room(index, to));
+            lots[0].1 = ((cpus / self.of(each)) as u64).min(layout.spare_room(index, to)).max(1);
         }
         // Its tenant's last thread on a node is the last to go.
         let mixing = 1.0 + 1.0 / layout.threads_at(lot.job, from) as f64;

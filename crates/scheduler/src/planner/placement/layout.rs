@@ -1,6 +1,6 @@
 //! A survey with every node's load, on which the rules make their moves.
 
-use super::Allowance;
+use super::{Allowance, memory};
 use crate::parameters::{DEAD_BAND, MEMORY_S, TOLERANCE, USABLE_MEMORY};
 use crate::planner::home::Home;
 use crate::planner::survey::{Lot, Site, Survey, Work};
@@ -28,6 +28,8 @@ pub struct Layout {
     pub(super) homes: Vec<Vec<f64>>,
     /// For each site, whether some large tenant would keep it if it had to shrink.
     pub(super) is_kept: Vec<bool>,
+    /// See [`memory::bytes_per_weight`].
+    pub(super) bytes_per_weight: Vec<f64>,
     /// For a job and a site, its threads that are there or are bound for it, those leaving included.
     mapped: BTreeMap<(usize, usize), u64>,
     /// For each move so far, the lot that it took threads from, and how many of those were warm.
@@ -99,6 +101,7 @@ impl Layout {
         let mut layout = Self {
             homes: homes.iter().map(bookings).collect(),
             is_kept: survey.sites.iter().map(is_kept).collect(),
+            bytes_per_weight: memory::bytes_per_weight(&survey),
             loads: survey.sites.iter().map(empty).collect(),
             lots_at: vec![Vec::new(); survey.sites.len()],
             lots_of: vec![Vec::new(); homes.len()],
@@ -318,11 +321,15 @@ impl Layout {
         if is_allowed { self.room_to_grow(index, at) } else { 0 }
     }
 
-    /// Whether it has such room for so many threads of each of these lots, all together.
-    pub(super) fn has_spare_room(&self, lots: &[(usize, u64)], at: usize) -> bool {
+    /// Whether so many threads of each of these lots may go to a site, and would leave it no fuller than this.
+    pub(super) fn has_room(&self, lots: &[(usize, u64)], at: usize, fullness: f64) -> bool {
         let bytes: f64 = lots.iter().map(|&(lot, n)| self.each[lot].bytes * n as f64).sum();
-        self.loads[at].bytes + bytes <= USABLE_MEMORY * self.survey.sites[at].memory_bytes
-            && lots.iter().all(|&(lot, threads)| self.spare_room(lot, at) >= threads)
+        let fits = |&(lot, threads): &(usize, u64)| {
+            self.is_at_home(self.job_of(lot).tenant, at)
+                && self.room_up_to(lot, at, fullness) >= threads
+        };
+        self.loads[at].bytes + bytes <= fullness * self.survey.sites[at].memory_bytes
+            && lots.iter().all(fits)
     }
 
     /// Whether the node that a lot is leaving has the memory to keep it after all.

@@ -1,8 +1,9 @@
 //! The moves that must be made: off nodes that are draining, or are short of memory.
 
 use super::{Layout, least};
-use crate::parameters::{TOLERANCE, USABLE_MEMORY, WIDTH};
+use crate::parameters::{DEAD_BAND, TOLERANCE, USABLE_MEMORY, WIDTH};
 use crate::planner::retreat::FAN_OUT;
+use crate::planner::survey::Survey;
 
 const SHORT: &str = "the node is short of memory";
 
@@ -34,6 +35,30 @@ pub fn make_room(layout: &mut Layout) {
             displace(layout, site);
         }
     }
+}
+
+impl Layout {
+    /// The memory on a site that other tenants would lose by suspension if this one needed it. It is none
+    /// while the cluster has room for moves, which are cheaper.
+    pub(super) fn reclaimable_bytes(&self, tenant: usize, at: usize) -> f64 {
+        let Some(own) = self.bytes_per_weight.get(tenant) else { return 0.0 };
+        let has_more =
+            |&lot: &usize| self.bytes_per_weight[self.job_of(lot).tenant] > (1.0 + DEAD_BAND) * own;
+        let lots = self.staying(at).filter(has_more).map(|lot| &self.survey.lots[lot]);
+        lots.map(|lot| lot.bytes * lot.threads as f64).sum()
+    }
+}
+
+/// Each tenant's memory over its weight, or nothing unless the cluster is nearly full.
+pub fn bytes_per_weight(survey: &Survey) -> Vec<f64> {
+    let mut bytes = vec![0.0; survey.tenants.len()];
+    survey.jobs.iter().for_each(|job| bytes[job.tenant] += job.bytes);
+    let open = survey.sites.iter().filter(|site| !site.draining);
+    let room_bytes: f64 = open.map(|site| site.memory_bytes).sum();
+    if bytes.iter().sum::<f64>() < (USABLE_MEMORY - TOLERANCE) * room_bytes {
+        return Vec::new();
+    }
+    bytes.iter().zip(&survey.tenants).map(|(bytes, tenant)| bytes / tenant.weight).collect()
 }
 
 /// The best site for some of a lot's threads that they leave no fuller than this, and how many fit.
@@ -74,7 +99,9 @@ fn evict(layout: &mut Layout, site: usize, fullness: f64) {
             |at: usize| fullness * layout.survey.sites[at].memory_bytes - layout.loads[at].bytes;
         let sizes = 1.0..=layout.sites().map(free_bytes).fold(0.0, f64::max);
         let fits = |lot: usize| {
-            sizes.contains(&layout.each[lot].bytes) && refuge(layout, lot, fullness).is_some()
+            sizes.contains(&layout.each[lot].bytes)
+                && layout.reclaimable_bytes(layout.job_of(lot).tenant, site) < excess_bytes
+                && refuge(layout, lot, fullness).is_some()
         };
         let Some(lot) = least(evictable(layout, site), price, fits) else { return };
         let (to, room) = refuge(layout, lot, fullness).expect("it fits");

@@ -218,8 +218,10 @@ impl Goal {
         (DEAD_BAND * self.wants[site]).max(0.5)
     }
 
+    /// Moves may use up the slack, so a little more is let pass.
     fn is_met(&self) -> bool {
-        (0..self.has.len()).all(|site| self.excess(site).abs() <= self.slack(site).max(0.99))
+        (0..self.has.len())
+            .all(|site| self.excess(site).abs() <= (1.2 * self.slack(site)).max(0.99))
     }
 
     /// How many of a lot's threads may go to a site. One that should have none keeps those that it needs.
