@@ -16,7 +16,9 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
+#include <sys/sendfile.h>
 #include <sys/signalfd.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/time.h>
 #include <sys/timerfd.h>
@@ -163,6 +165,24 @@ static void events_arrive(void) {
     CHECK(!timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = 1000000}, NULL) && !sem_wait(&ticked) && !timer_delete(timer));
 }
 
+// Bytes go from a file through another and a pipe to a child, which sends their count back through a socket.
+static void bytes_are_spliced(void) {
+    int first = memfd_create("a", 0), second = memfd_create("b", 0), ends[2], sockets[2];
+    for (int nth = 0; nth < 100; nth++) CHECK(dprintf(first, "%2000d", nth) == 2000);
+    CHECK(sendfile(second, first, &(off_t){2000}, 1 << 20) == 198000 && !pipe(ends) && !socketpair(AF_UNIX, SOCK_STREAM, 0, sockets));
+    pid_t child = fork();
+    int count = 0, value;
+    if (!child) {
+        close(ends[1]);
+        for (FILE *stream = fdopen(ends[0], "r"); fscanf(stream, "%d", &value) == 1;) CHECK(value == ++count);
+        _exit(recv(sockets[1], &value, 1, 0) || send(sockets[1], &count, 4, 0) != 4);
+    }
+    for (off_t at = 0; at < 198000;) CHECK(splice(second, &at, ends[1], NULL, 1 << 20, 0) > 0);
+    CHECK(!close(ends[1]) && !close(sockets[1]) && !shutdown(sockets[0], SHUT_WR));
+    CHECK(read(sockets[0], &count, 4) == 4 && count == 99 && !read(sockets[0], &count, 4) && status_of(child, 0) == 0);
+    closefrom(3);
+}
+
 static void files_have_links(void) {
     struct stat about;
     CHECK(!close(creat("a", 0600)) && !link("a", "b") && !symlink("b", "c") && !stat("c", &about) && about.st_nlink == 2);
@@ -177,7 +197,7 @@ int main(int argc, char **argv) {
     CHECK(!sem_init(&ticked, 0, 0) && !sigaltstack(&(stack_t){alternate, 0, sizeof alternate}, NULL));
     for (int round = 0; round < atoi(argv[1]); round++) {
         memory_is_private(), memory_is_shared(), children_end_in_every_way(argv[0]);
-        handlers_run(), events_arrive(), files_have_links();
+        handlers_run(), events_arrive(), bytes_are_spliced(), files_have_links();
         printf("round %d\n", round), fflush(stdout);
     }
     handle(SIGALRM, leave, 0);

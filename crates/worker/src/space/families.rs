@@ -83,10 +83,7 @@ impl Layout {
     }
 
     /// The parts of `range` that the current family has mapped, in order.
-    pub(super) fn own_regions(
-        &self,
-        range: Range<u64>,
-    ) -> impl Iterator<Item = (Range<u64>, Access)> {
+    pub fn own_regions(&self, range: Range<u64>) -> impl Iterator<Item = (Range<u64>, Access)> {
         self.regions.within(range).filter(|(_, access)| access.family == self.families.current)
     }
 

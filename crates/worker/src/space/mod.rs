@@ -51,6 +51,13 @@ pub struct Layout {
 pub struct Block(Range<u64>);
 
 impl Block {
+    /// Takes its first `len` bytes off it.
+    pub fn split_to(&mut self, len: u64) -> Self {
+        assert!(len <= self.len());
+        self.0.start += len;
+        Self(self.0.start - len..self.0.start)
+    }
+
     pub fn addresses(&self) -> Range<u64> {
         self.0.clone()
     }

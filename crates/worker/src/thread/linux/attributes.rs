@@ -78,9 +78,13 @@ impl Thread {
     fn status(&self, node: &Node) -> Status {
         let node = if self.is_piped_input(node) { &Node::Stdin } else { node };
         let (inode, mut mode) = identify(node);
-        if matches!(node, Node::Object(id) if !matches!(self.system.objects.get(*id), Object::Pipe(_)))
-        {
-            mode &= !libc::S_IFMT;
+        if let Node::Object(id) = node {
+            mode = mode & !libc::S_IFMT
+                | match self.system.objects.get(*id) {
+                    Object::Pipe(_) => libc::S_IFIFO,
+                    Object::Socket(_) => libc::S_IFSOCK,
+                    _ => 0,
+                };
         }
         let mode = self.permissions(node).map_or(mode, |shown| mode & libc::S_IFMT | shown).into();
         let links = match node {

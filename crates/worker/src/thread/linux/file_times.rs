@@ -46,9 +46,12 @@ impl Thread {
     }
 
     pub(super) fn time_changes_before(&mut self, call: Sysno, fx: &mut Effects) -> Outcome<()> {
-        use Sysno::{lseek, pread64, pwrite64, read, readv, write, writev};
+        use Sysno::{
+            copy_file_range, lseek, pread64, pwrite64, read, readv, sendfile, splice, write, writev,
+        };
         if self.system.file_times.untimed.is_empty()
             || matches!(call, read | readv | pread64 | write | writev | pwrite64 | lseek)
+            || matches!(call, copy_file_range | sendfile | splice)
         {
             return Ok(());
         }

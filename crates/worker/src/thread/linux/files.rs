@@ -105,6 +105,10 @@ impl Descriptors {
         &self.open[&key]
     }
 
+    pub fn numbers(&self) -> impl Iterator<Item = u32> {
+        self.numbers.keys().copied()
+    }
+
     pub fn keys(&self) -> impl Iterator<Item = u64> {
         self.open.keys().copied()
     }
@@ -165,6 +169,7 @@ impl Thread {
         }
         if let (Node::Object(id), 0) = (&file.node, file.flags & libc::O_PATH) {
             self.close_end(*id, file.flags, fx)?;
+            self.shut_socket(*id, libc::SHUT_RDWR, fx)?;
         }
         self.free_if_unreachable(&file.node, fx).and(Ok(0))
     }

@@ -11,7 +11,7 @@ use tidewater_protocol::wire::control::Stream;
 pub(super) type PathArg = (u64, u64);
 
 /// Bounds a whole path too, however it was reached, so that any file can be delivered.
-const LONGEST_PATH_BYTES: usize = Stream::LONGEST_NAME_BYTES;
+pub(super) const LONGEST_PATH_BYTES: usize = Stream::LONGEST_NAME_BYTES;
 const LONGEST_PART_BYTES: usize = 255;
 const CHANGING_AN_INPUT: &str = "changing an input in place, or appending to one,";
 /// Names are in the record, which is not charged.
@@ -419,6 +419,9 @@ impl Thread {
     }
 
     fn list(&self, folder: &str) -> std::collections::BTreeSet<String> {
+        if self.is_descriptor_folder(folder) {
+            return self.state.process.descriptors.numbers().map(|it| it.to_string()).collect();
+        }
         self.state.process.tree.list(folder, &self.program.files.inputs)
     }
 
@@ -469,7 +472,9 @@ impl Thread {
         match find(path) {
             Some(node) => Ok(node),
             None if !self.behaves_as(Behaviour::V2) => fail(libc::ENOENT),
-            None if SHARED_MEMORY_FOLDER.strip_suffix('/') == Some(path) => {
+            None if SHARED_MEMORY_FOLDER.strip_suffix('/') == Some(path)
+                || self.is_descriptor_folder(path) =>
+            {
                 Ok(Node::Folder(path.into()))
             }
             None if self.proc_text(path).is_some() => Ok(Node::ProcFile),

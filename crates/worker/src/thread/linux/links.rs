@@ -1,6 +1,6 @@
 //! Further names for a thread's own files: hard links, symbolic links and FIFOs.
 
-use super::folders::PathArg;
+use super::folders::{LONGEST_PATH_BYTES, PathArg};
 use super::{fail, objects::Object, tree::Node};
 use crate::thread::{Outcome, Thread};
 use libc::{AT_EMPTY_PATH, AT_SYMLINK_FOLLOW, AT_SYMLINK_NOFOLLOW};
@@ -82,6 +82,10 @@ impl Thread {
                 return self.unsupported("renaming an input", libc::EACCES);
             } else if second.starts_with(&format!("{path}/")) {
                 return fail(libc::EINVAL);
+            } else if self.state.process.tree.longest_below(path) + second.len()
+                >= LONGEST_PATH_BYTES
+            {
+                return fail(libc::ENAMETOOLONG);
             }
         }
         self.io.note_changed_file();

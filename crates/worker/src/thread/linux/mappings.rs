@@ -306,6 +306,8 @@ impl Thread {
                     self.reload_data(range);
                 }
             }
+            // Generators of random numbers count on this to notice a fork, unless it is refused.
+            libc::MADV_WIPEONFORK if self.behaves_as(Behaviour::V2) => return fail(libc::EINVAL),
             libc::MADV_REMOVE => return self.unsupported("`MADV_REMOVE`", libc::EOPNOTSUPP),
             libc::MADV_NORMAL..=libc::MADV_POPULATE_WRITE => {}
             _ => return fail(libc::EINVAL),

@@ -1,4 +1,4 @@
-//! What a descriptor can wait on: pipes, event counters, timers, signals and epoll sets.
+//! What a descriptor can wait on: pipes, sockets, event counters, timers, signals and epoll sets.
 //!
 //! Invariant: only the thread's own calls and timers change an object, so none of this is logged.
 
@@ -6,6 +6,7 @@ use super::epoll::Watch;
 use super::fibres::Awaited;
 use super::pipes::Pipe;
 use super::signals::{Info, UNBLOCKABLE, check_set_size};
+use super::socket_pairs::Socket;
 use super::transfers::{Buffer, limit, total};
 use super::waiting::{RESTART, Timeout};
 use super::{fail, files::OpenFile, timers::Key, tree::Node};
@@ -35,6 +36,7 @@ pub(super) enum Object {
     Timer { expiries: u64 },
     Signals { set: u64 },
     Epoll(Vec<Watch>),
+    Socket(Socket),
 }
 
 impl Objects {
@@ -58,6 +60,10 @@ impl Objects {
 
     /// Grows whenever the object has one of these events anew.
     pub fn edges(&self, id: u64, events: i32) -> u64 {
+        if let Object::Socket(socket) = self.get(id) {
+            let pipes = [(socket.incoming, READABLE), (socket.outgoing, WRITABLE)].into_iter();
+            return pipes.filter_map(|(pipe, kind)| Some(self.edges(pipe?, events & kind))).sum();
+        }
         let counts = [READABLE, WRITABLE].into_iter().zip(self.all[&id].1);
         counts.filter(|(kind, _)| events & kind != 0).map(|(_, count)| count).sum()
     }
@@ -99,6 +105,19 @@ impl Thread {
         let when = |holds, events| if holds { events } else { 0 };
         match self.system.objects.get(id) {
             Object::Pipe(pipe) => pipe.events(file),
+            Object::Socket(socket) => {
+                let mut of = |id, flags| {
+                    self.events_of(&OpenFile { node: Node::Object(id), flags, ..*file }, watched)
+                };
+                let reading = socket.incoming.map_or(libc::EPOLLHUP, |id| of(id, libc::O_RDONLY));
+                let writing = socket.outgoing.map_or(libc::EPOLLERR, |id| of(id, libc::O_WRONLY));
+                let (has_ended, is_broken) =
+                    (reading & libc::EPOLLHUP != 0, writing & libc::EPOLLERR != 0);
+                (reading | writing) & (READABLE | WRITABLE)
+                    | when(has_ended, READABLE | libc::EPOLLRDHUP)
+                    | when(is_broken, WRITABLE)
+                    | when(has_ended && is_broken, libc::EPOLLHUP)
+            }
             Object::Counter { count, .. } => {
                 when(*count > 0, READABLE) | when(*count < LARGEST_COUNT, WRITABLE)
             }
@@ -170,6 +189,9 @@ impl Thread {
         let taken = match self.system.objects.get_mut(id) {
             Object::Pipe(_) => return self.read_pipe(id, flags, buffers, fx),
             &mut Object::Signals { set } => return self.read_signals(id, set, flags, buffers, fx),
+            &mut Object::Socket(Socket { incoming, .. }) => {
+                return incoming.map_or(Ok(0), |id| self.read_pipe(id, flags, buffers, fx));
+            }
             Object::Epoll(_) => return fail(libc::EINVAL),
             _ if total(&buffers) < 8 => return fail(libc::EINVAL),
             Object::Counter { count: 0, .. } | Object::Timer { expiries: 0 } => {
@@ -211,6 +233,10 @@ impl Thread {
     ) -> Outcome {
         let added = match (self.system.objects.get(id), &buffers[..]) {
             (Object::Pipe(_), _) => return self.write_pipe(id, flags, buffers, fx),
+            (&Object::Socket(Socket { outgoing: Some(id), .. }), _) => {
+                return self.write_pipe(id, flags, buffers, fx);
+            }
+            (Object::Socket(_), _) => return self.break_pipe(),
             (_, &[[address, len], ..]) if len >= 8 => self.space.words::<1>(address)?[0],
             _ => return fail(libc::EINVAL),
         };

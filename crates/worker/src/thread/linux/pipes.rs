@@ -9,12 +9,13 @@ use crate::space::Block;
 use crate::thread::{Outcome, Stop, Thread};
 use libc::{O_ACCMODE, O_CLOEXEC, O_NONBLOCK, O_RDONLY, O_WRONLY};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use tidewater_model::PAGE_BYTES;
 use tidewater_protocol::thread_io::Effects;
 
 /// Both as on Linux.
 const USUAL_CAPACITY_BYTES: u64 = 64 << 10;
-const MOST_CAPACITY_BYTES: u64 = 1 << 20;
+pub(super) const MOST_CAPACITY_BYTES: u64 = 1 << 20;
 const ATOMIC_BYTES: u64 = libc::PIPE_BUF as u64;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -42,16 +43,46 @@ impl Pipe {
         self.len
     }
 
+    pub fn free_bytes(&self) -> u64 {
+        self.capacity() - self.len
+    }
+
+    pub fn has_readers(&self) -> bool {
+        self.readers.open > 0
+    }
+
+    pub fn must_wait_to_read(&self) -> bool {
+        self.len == 0 && self.writers.open > 0
+    }
+
+    pub fn must_wait_to_write(&self) -> bool {
+        self.free_bytes() == 0 && self.has_readers()
+    }
+
+    /// The addresses of the oldest bytes, as far as they lie together.
+    pub fn first_unread(&self) -> Range<u64> {
+        let ring = self.ring.as_ref().map_or(0..0, Block::addresses);
+        ring.start + self.start..ring.end.min(ring.start + self.start + self.len)
+    }
+
     pub fn events(&self, file: &OpenFile) -> i32 {
         let (reads, writes) =
             (file.flags & O_ACCMODE != O_WRONLY, file.flags & O_ACCMODE != O_RDONLY);
         let events = [
             (reads && self.len > 0, READABLE),
             (reads && self.writers.open == 0 && self.has_met_other_end(file), libc::EPOLLHUP),
-            (writes && self.capacity() - self.len >= ATOMIC_BYTES, WRITABLE),
+            (writes && self.free_bytes() >= ATOMIC_BYTES, WRITABLE),
             (writes && self.readers.open == 0, libc::EPOLLERR),
         ];
         events.into_iter().filter(|(holds, _)| *holds).map(|(_, event)| event).sum()
+    }
+
+    /// Returns how many openings of the other end are over already.
+    pub fn count_opening(&mut self, flags: i32) -> u64 {
+        self.ends(flags)
+            .for_each(|end| (end.open, end.ever_opened) = (end.open + 1, end.ever_opened + 1));
+        let other = self.other_end(flags);
+        other.ever_opened - u64::from(other.open)
     }
 
     fn ends(&mut self, flags: i32) -> impl Iterator<Item = &mut End> {
@@ -77,14 +108,32 @@ impl Thread {
         } else if flags & !(O_CLOEXEC | O_NONBLOCK) != 0 {
             return fail(libc::EINVAL);
         }
+        let numbers = self.two_free_descriptors(into)?;
+        let [id] = self.new_pipes(fx)?;
+        self.open_end(id, numbers[0], O_RDONLY | flags)?;
+        self.open_end(id, numbers[1], O_WRONLY | flags)?;
+        self.put_two_descriptors(into, numbers)
+    }
+
+    /// Checks too that they can be put at `into`.
+    pub(super) fn two_free_descriptors(&mut self, into: u64) -> Outcome<[u32; 2]> {
         self.space.bytes_mut(into, 8)?;
-        let reader = self.free_descriptor(0)?;
-        let writer = self.free_descriptor(reader + 1)?;
-        let ring = Some(self.new_block(USUAL_CAPACITY_BYTES, fx)?);
-        let id = self.system.objects.add(Object::Pipe(Pipe { ring, ..Pipe::default() }));
-        self.open_end(id, reader, O_RDONLY | flags)?;
-        self.open_end(id, writer, O_WRONLY | flags)?;
-        self.put_if_wanted(into, &[u64::from(reader) | u64::from(writer) << 32])
+        let first = self.free_descriptor(0)?;
+        Ok([first, self.free_descriptor(first + 1)?])
+    }
+
+    pub(super) fn put_two_descriptors(&mut self, into: u64, numbers: [u32; 2]) -> Outcome {
+        self.space.put(into, numbers.map(u32::to_le_bytes).as_flattened())?;
+        Ok(0)
+    }
+
+    /// Makes all or none.
+    pub(super) fn new_pipes<const N: usize>(&mut self, fx: &mut Effects) -> Outcome<[u64; N]> {
+        let mut rings = self.new_block(N as u64 * USUAL_CAPACITY_BYTES, fx)?;
+        Ok(std::array::from_fn(|_| {
+            let ring = Some(rings.split_to(USUAL_CAPACITY_BYTES));
+            self.system.objects.add(Object::Pipe(Pipe { ring, ..Pipe::default() }))
+        }))
     }
 
     /// Opens a pipe by a path. Only one that has a name of its own waits for its other end.
@@ -124,11 +173,7 @@ impl Thread {
     }
 
     fn open_end(&mut self, id: u64, number: u32, flags: i32) -> Outcome<()> {
-        let pipe = self.pipe(id);
-        pipe.ends(flags)
-            .for_each(|end| (end.open, end.ever_opened) = (end.open + 1, end.ever_opened + 1));
-        let other = pipe.other_end(flags);
-        let missed = other.ever_opened - u64::from(other.open);
+        let missed = self.pipe(id).count_opening(flags);
         self.state.process.descriptors.install(number, Node::Object(id), flags);
         self.open_file(number.into())?.position = missed;
         self.announce(id, 0);
@@ -156,28 +201,40 @@ impl Thread {
         buffers: Vec<Buffer>,
         fx: &mut Effects,
     ) -> Outcome {
-        let Object::Pipe(Pipe { ring: Some(ring), start, len, writers, .. }) =
-            self.system.objects.get_mut(id)
-        else {
-            return fail(libc::EBADF);
-        };
-        if *len == 0 && writers.open > 0 && total(&buffers) > 0 {
+        if self.pipe(id).must_wait_to_read() && total(&buffers) > 0 {
             return self.wait_for_object(id, flags, fx);
         }
-        let unread_bytes = *len;
-        for [mut address, mut left] in limit(buffers, unread_bytes) {
-            while left > 0 {
-                let part = left.min(ring.len() - *start);
+        let filled = limit(buffers, self.pipe(id).len);
+        for &[mut address, mut left] in &filled {
+            while left > 0
+                && let Object::Pipe(Pipe { ring: Some(ring), start, .. }) =
+                    self.system.objects.get(id)
+            {
+                let part = left.min(ring.len() - start);
                 self.space.copy_from_block(ring, *start, address, part)?;
-                (*start, *len) = ((*start + part) % ring.len(), *len - part);
+                self.consume(id, part);
                 (address, left) = (address + part, left - part);
             }
         }
-        let done = unread_bytes - *len;
-        if done > 0 {
-            self.announce(id, WRITABLE);
-        }
-        Ok(done)
+        Ok(total(&filled))
+    }
+
+    pub(super) fn consume(&mut self, id: u64, bytes: u64) {
+        let pipe = self.pipe(id);
+        (pipe.start, pipe.len) = ((pipe.start + bytes) % pipe.capacity(), pipe.len - bytes);
+        self.announce(id, WRITABLE);
+    }
+
+    /// The running fibre has written where nobody reads.
+    pub(super) fn break_pipe(&mut self) -> Outcome {
+        let (process, fibre) = (self.task().process, self.state.process.fibres.running.number);
+        let fields = [self.id_and_user(process), 0];
+        self.send_signal(
+            process,
+            Some(fibre),
+            Info { signal: libc::SIGPIPE, code: libc::SI_USER, fields },
+        );
+        self.call_progress().filter(|&written| written > 0).ok_or(Stop::Errno(libc::EPIPE))
     }
 
     pub(super) fn write_pipe(
@@ -195,14 +252,7 @@ impl Thread {
             return fail(libc::EBADF);
         };
         if readers.open == 0 && wanted > 0 {
-            let (process, fibre) = (self.task().process, self.state.process.fibres.running.number);
-            let info = Info {
-                signal: libc::SIGPIPE,
-                code: libc::SI_USER,
-                fields: [self.id_and_user(process), 0],
-            };
-            self.send_signal(process, Some(fibre), info);
-            return if earlier > 0 { Ok(earlier) } else { fail(libc::EPIPE) };
+            return self.break_pipe();
         }
         let room = Some(ring.len() - *len).filter(|&room| wanted > ATOMIC_BYTES || wanted <= room);
         let taken = limit(skip(buffers, earlier), room.unwrap_or(0));

@@ -2,6 +2,7 @@
 
 use super::processes::{Life, Member};
 use super::{USER_ID, tree::Node};
+use crate::space::Access;
 use crate::thread::{Outcome, Thread};
 use tidewater_model::PAGE_BYTES;
 use tidewater_protocol::thread_io::Effects;
@@ -10,6 +11,10 @@ use tidewater_protocol::thread_io::Effects;
 const UNKNOWN_FIELDS: [usize; 2] = [13, 32];
 
 impl Thread {
+    pub(super) fn is_descriptor_folder(&self, path: &str) -> bool {
+        matches!(path, "/proc/self/fd" | "/dev/fd")
+    }
+
     pub(super) fn proc_text(&self, path: &str) -> Option<String> {
         Some(match path.strip_prefix("/proc/")? {
             "cpuinfo" => {
@@ -26,6 +31,9 @@ impl Thread {
                     .collect()
             }
             "sys/kernel/pid_max" => format!("{}\n", 1 << 30),
+            "sys/fs/pipe-max-size" => format!("{}\n", super::pipes::MOST_CAPACITY_BYTES),
+            // Rust reads this as it starts, if it can. A static program is spared the time.
+            "self/maps" if self.executable.is_some() => self.describe_memory(),
             other => {
                 let (id, name) = other.split_once('/')?;
                 let process =
@@ -33,6 +41,29 @@ impl Thread {
                 self.describe_process(process, name)?
             }
         })
+    }
+
+    /// glibc finds the first OS thread's stack by this. No file is named.
+    fn describe_memory(&self) -> String {
+        let stack = self.stack();
+        let others =
+            self.space.layout().own_regions(0..stack.start).chain([(stack.clone(), Access::PLAIN)]);
+        let all = others.chain(self.space.layout().own_regions(stack.end..u64::MAX));
+        // The room below the stack would be taken for its limit.
+        let shown = all.filter(|(range, _)| range.end != stack.start);
+        let lines = shown.map(|(range, access)| {
+            let letters = [(libc::PROT_READ, 'r'), (libc::PROT_WRITE, 'w'), (libc::PROT_EXEC, 'x')];
+            let letters = letters
+                .map(|(bit, letter)| if access.protection & bit == 0 { '-' } else { letter });
+            let name = if range == stack { "[stack]" } else { "" };
+            format!(
+                "{:x}-{:x} {}p 00000000 00:00 0 {name}\n",
+                range.start,
+                range.end,
+                String::from_iter(letters)
+            )
+        });
+        lines.collect()
     }
 
     fn describe_process(&self, process: &Member, file: &str) -> Option<String> {
@@ -67,10 +98,10 @@ impl Thread {
 
     /// A file with no name, which must be opened at once.
     pub(super) fn copy_proc_file(&mut self, path: &str, fx: &mut Effects) -> Outcome<Node> {
-        let (block, text) =
-            (self.new_block(PAGE_BYTES, fx)?, self.proc_text(path).unwrap_or_default());
-        let len = text.len().min(PAGE_BYTES as usize);
-        self.space.block_mut(&block)[..len].copy_from_slice(&text.as_bytes()[..len]);
+        let text = self.proc_text(path).expect("it was found");
+        let len = text.len();
+        let block = self.new_block((len as u64).next_multiple_of(PAGE_BYTES), fx)?;
+        self.space.block_mut(&block)[..len].copy_from_slice(text.as_bytes());
         let file = self.state.process.tree.create_nameless();
         (self.contents(file).blocks, self.contents(file).len) = (vec![block], len as u64);
         Ok(Node::Written(file))

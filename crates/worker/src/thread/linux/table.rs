@@ -69,6 +69,10 @@ table! {
         V1 writev => t.buffers(b, c).and_then(|list| t.write(a, list, None, fx));
         V1 pwritev => t.buffers(b, c).and_then(|list| t.write(a, list, Some(d), fx));
         V2 pwritev2 => t.flagged_transfer(args).and_then(|(list, at)| t.write(a, list, at, fx));
+        V1 sendfile => t.sendfile(args, fx);
+        V1 copy_file_range => t.copy_file_range(args, fx);
+        V1 splice => t.splice(args, fx);
+        V2 vmsplice => t.vmsplice(args, fx);
         V1 lseek => t.lseek(a, b as i64, c as i32);
         V1 truncate => t.truncate((HERE, a), b, fx);
         V1 ftruncate => t.ftruncate(a, b, fx);
@@ -157,6 +161,14 @@ table! {
         V2 epoll_pwait => t.epoll_wait(args, milliseconds(d), fx);
         V2 epoll_pwait2 => t.timeout(d).and_then(|timeout_ns| t.epoll_wait(args, timeout_ns, fx));
     }
+    "pairs of sockets" {
+        V2 socketpair => t.socketpair(a as i32, b as i32, d, fx);
+        V2 sendto => t.sendto(args, fx);
+        V2 recvfrom => t.recvfrom(args, fx);
+        V2 shutdown => t.shutdown(a, b as i32, fx);
+        V2 getsockname | getpeername => t.getsockname(a, b, c);
+        V2 getsockopt => t.getsockopt(args);
+    }
     "processes" {
         V1 clone => if a as i32 & THREAD_FLAGS == THREAD_FLAGS { t.start_fibre(args) } else { t.fork(args, fx) };
         V2 fork => t.fork(FORK, fx);
@@ -190,6 +202,7 @@ table! {
         V1 sched_yield => t.sched_yield();
         V1 sched_getaffinity => t.put_if_wanted(c, &[1]).and(Ok(8));
         V1 sched_setaffinity | sched_getscheduler => Ok(0);
+        V2 sched_get_priority_min | sched_get_priority_max => Ok(0);
         V2 sched_getparam => Ok(t.space.put(b, &[0; 4]).map(|()| 0)?);
     }
     "signals" {
@@ -215,7 +228,7 @@ table! {
         V1 time => t.time(a, fx).inspect(|_| t.count_clock_read());
         V1 times => t.times(a, fx).inspect(|_| t.count_clock_read());
         V1 getrusage => t.usage(a as i32, b, fx).inspect(|_| t.count_clock_read());
-        V1 clock_getres => if a as i32 > libc::CLOCK_TAI { fail(EINVAL) } else { t.put_if_wanted(b, &[0, 1]) };
+        V1 clock_getres => if a as i32 == -1 || a as i32 > libc::CLOCK_TAI { fail(EINVAL) } else { t.put_if_wanted(b, &[0, 1]) };
         V1 nanosleep => t.clock_nanosleep(libc::CLOCK_MONOTONIC, 0, a, b, fx);
         V1 clock_nanosleep => t.clock_nanosleep(a as i32, b as i32, c, d, fx);
         V2 alarm => t.alarm_call(a as u32, fx);
@@ -244,12 +257,11 @@ table! {
     }
     "fail with no notice, since programs try them and do without" {
         V1 rseq | clone3 | membarrier => fail(ENOSYS);
-        V1 copy_file_range | sendfile | splice => fail(ENOSYS);
         V2 pidfd_open | openat2 => fail(ENOSYS);
         V1 get_mempolicy => fail(EINVAL);
         V2 getxattr | lgetxattr | fgetxattr | listxattr | llistxattr | flistxattr => fail(libc::EOPNOTSUPP);
         V2 setxattr | lsetxattr | fsetxattr | removexattr | lremovexattr | fremovexattr => fail(libc::EOPNOTSUPP);
-        V2 getpeername | getsockname | getsockopt => t.open_file(a).and(fail(libc::ENOTSOCK));
+        V2 setsockopt => t.socket_of(a).and(fail(libc::ENOPROTOOPT));
     }
 }
 

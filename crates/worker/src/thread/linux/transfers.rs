@@ -15,7 +15,7 @@ pub(super) type Buffer = [u64; 2];
 /// Bounds what one call copies into the worker's own memory, which is not charged.
 const LARGEST_OUTPUT_BYTES: u64 = 1 << 20;
 /// Bounds how long one call keeps a thread from being frozen. Linux has the same limit.
-const LARGEST_TRANSFER_BYTES: u64 = 0x7fff_f000;
+pub(super) const LARGEST_TRANSFER_BYTES: u64 = 0x7fff_f000;
 const LARGEST_FILE_BYTES: u64 = 1 << 40;
 
 impl Thread {
@@ -42,7 +42,7 @@ impl Thread {
     }
 
     /// Refuses a length or an offset that is negative.
-    fn check_unsigned(&self, value: u64) -> Outcome {
+    pub(super) fn check_unsigned(&self, value: u64) -> Outcome {
         if value >> 63 == 1 && self.behaves_as(Behaviour::V2) {
             fail(libc::EINVAL)
         } else {
@@ -59,7 +59,7 @@ impl Thread {
     ) -> Outcome {
         match self.usable_file(descriptor)?.node.clone() {
             _ if !is_valid => fail(libc::EINVAL),
-            Node::Object(_) => fail(errno_for_pipe),
+            Node::Object(_) | Node::Null => fail(errno_for_pipe),
             _ => Ok(0),
         }
     }
@@ -289,6 +289,7 @@ impl Thread {
         let end = self.check_unsigned(start)? + self.check_unsigned(len)?;
         match (open.node, mode) {
             _ if len == 0 => fail(libc::EINVAL),
+            _ if end > LARGEST_FILE_BYTES => fail(libc::EFBIG),
             _ if open.flags & libc::O_ACCMODE == libc::O_RDONLY => fail(libc::EBADF),
             (Node::Written(_), 0) => self.extend_file(descriptor, end, fx),
             (Node::Written(_), libc::FALLOC_FL_KEEP_SIZE) => Ok(0),
