@@ -356,7 +356,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Threads that had exited filled the cluster](bugs/exited-threads-fill-the-cluster.md)
 - [Threads with long logs were never restored](bugs/long-logs-are-never-restored.md)
 - [Threads' records can take far more of a disk than their tenant's quota](bugs/records-fill-the-disk.md)
-- [Two OS threads that wait on channels can miss the end of a server](bugs/two-askers-miss-a-servers-end.md)
+- [Two OS threads that wait on channels missed the end of a server](bugs/two-askers-miss-a-servers-end.md)
 - [Two input folders with the same base name were merged](bugs/input-folders-are-merged.md)
 - [Two pthreads that computed starved one that slept](bugs/two-workers-starve-a-ticking-pthread.md)
 - [Two uploads at once made one leader after another give way](bugs/two-uploads-unseat-every-leader.md)

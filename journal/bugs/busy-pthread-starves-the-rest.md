@@ -10,8 +10,10 @@
 
 **Test.** `tests/cases/programs/ticking-pthread-is-starved.py`.
 
-**What is left.** A receive that finds nothing still gives a whole slice away: `tests/cases/programs/mail-beside-a-busy-pthread.py`. Letting it wait for 20 ms first was tried and taken out again.
-The case then took 16 s in one run, but made only 645 of its 1,000 exchanges in 45 s in another, on a busy machine. A longer wait would starve the pthread that computes.
+**Later.** A receive that found nothing still gave a whole slice away: `tests/cases/programs/mail-beside-a-busy-pthread.py`. Letting it wait for 20 ms first was tried and taken out again.
+The case then took 16 s in one run, but made only 645 of its 1,000 exchanges in 45 s in another, on a busy machine.
+A peer that is in a slice of its own answers only after it. So a receive's first look, and no later one, now waits for a slice and its checkpoint,
+and the case takes 5 s. At worst the pthread that computes loses half its time, if each message comes just after such a wait.
 
 **Cost.** A thread in which one pthread computes while another wakes often, or waits in a receive, is now checkpointed after every slice. By the rules that holds it up for a tenth of its time.
 That was not measured.

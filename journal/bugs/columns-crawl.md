@@ -10,5 +10,7 @@
 
 **Test.** `programs/columns-crawl-without-userfaultfd.py` in `tests/cases`. All 2,000 columns now take about a second.
 
-**Cost.** None was measured. The cache is still emptied when there are 1,024 edges and no run of the same input lies within 8 MiB. So a program that goes round more than 512 such lone places faults at each, as it would if its input did not fit.
-That is still open (`programs/lone-places-crawl-without-userfaultfd.py`). Freeing one run at a time was not tried, since such a round would still fault at most of its reads.
+**Cost.** None was measured.
+
+**Later.** The cache was still emptied at 1,024 edges, so a program that went round more than 512 lone places faulted at each. Edges may now take half of the
+mappings that the threads leave, which is about 16,000 places, and are given back as threads need them (`programs/lone-places-crawl-without-userfaultfd.py`). Freeing one run at a time was not tried, since such a round would still fault at most of its reads.

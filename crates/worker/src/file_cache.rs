@@ -74,7 +74,7 @@ impl FileCache {
         let layout = Layout::new(inputs.iter().map(|input| input.bytes));
         let guard = match has_userfault {
             true => Guard::Faults(Userfault::for_absent_pages()?, Mutex::default()),
-            false => Guard::Protection(Mutex::new(ProtectedBlocks::new(layout.clone()))),
+            false => Guard::Protection(Mutex::new(ProtectedBlocks::new(layout.clone(), page))),
         };
         Ok(Self { memory, layout, page, guard })
     }
@@ -154,6 +154,16 @@ impl FileCache {
         match &self.guard {
             Guard::Faults(..) => Ok(()),
             Guard::Protection(blocks) => lock(blocks).clear(&self.memory),
+        }
+    }
+
+    /// To be called as threads take more mappings.
+    pub fn make_way(&self) -> io::Result<()> {
+        match &self.guard {
+            Guard::Protection(blocks) if let Ok(mut blocks) = blocks.try_lock() => {
+                blocks.make_way(&self.memory)
+            }
+            _ => Ok(()),
         }
     }
 

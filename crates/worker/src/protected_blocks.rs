@@ -10,21 +10,23 @@
 use crate::cache_layout::Layout;
 use crate::checksums::BLOCK_BYTES;
 use crate::file_cache::PUNCH_HOLE;
+use crate::shared_page::SharedPage;
 use rustix::mm::{self, MprotectFlags};
 use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::Ordering::Relaxed;
 use std::{fs::File, io, ops::Range};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 /// An *edge* lies between a readable and an absent block of one input, and takes one of the worker's mappings.
-const MOST_EDGES: usize = 1024;
-/// Past this many, gaps are filled. The rest are for blocks that have no readable one near them.
-const FEW_EDGES: usize = MOST_EDGES / 2;
+/// Past this many, gaps are filled. More are made only for blocks that have no readable one near them.
+const FEW_EDGES: usize = 512;
 /// Bounds the time that one fault takes.
 const LONGEST_GAP_BYTES: u64 = 8 << 20;
 
 pub struct ProtectedBlocks {
     layout: Layout,
+    page: &'static SharedPage,
     /// In order of address.
     inputs: Vec<Range<u64>>,
     /// Those of them that are not code.
@@ -37,9 +39,9 @@ pub struct ProtectedBlocks {
 }
 
 impl ProtectedBlocks {
-    pub fn new(layout: Layout) -> Self {
+    pub fn new(layout: Layout, page: &'static SharedPage) -> Self {
         let (inputs, freeable, present) = Default::default();
-        Self { layout, inputs, freeable, present, edges: 0, lacks_room: false }
+        Self { layout, page, inputs, freeable, present, edges: 0, lacks_room: false }
     }
 
     pub fn add_input(&mut self, mapping: Range<u64>, is_code: bool) -> io::Result<()> {
@@ -52,7 +54,9 @@ impl ProtectedBlocks {
     /// nearest readable block of its input, on either side.
     pub fn first_to_load(&self, block: u64) -> u64 {
         let Some(input) = self.input_to_load(block) else { return block };
-        if self.edges_with(block, input) <= if self.lacks_room { MOST_EDGES } else { FEW_EDGES } {
+        if self.edges_with(block, input)
+            <= if self.lacks_room { self.most_edges() } else { FEW_EDGES }
+        {
             return block;
         }
         let below = self.present.range(input.start..block).next_back().map(|it| it + BLOCK);
@@ -78,7 +82,7 @@ impl ProtectedBlocks {
         let is_full = (self.present.len() as u64 + 1) * BLOCK > room_bytes;
         // The worker's threads may have taken the mappings that new edges need.
         if is_full
-            || self.edges_with(block, &input) > MOST_EDGES
+            || self.edges_with(block, &input) > self.most_edges()
             || self.put(memory, &input, block, pages).is_err()
         {
             self.lacks_room = is_full;
@@ -86,6 +90,17 @@ impl ProtectedBlocks {
             self.put(memory, &input, block, pages)?;
         }
         Ok(())
+    }
+
+    /// Half of the mappings that the worker's threads leave.
+    fn most_edges(&self) -> usize {
+        let left = crate::max_map_count().saturating_sub(self.page.mappings.load(Relaxed));
+        (left as usize / 2).max(2 * FEW_EDGES)
+    }
+
+    /// Gives mappings back, if the worker's threads have come to need them.
+    pub fn make_way(&mut self, memory: &File) -> io::Result<()> {
+        if self.edges > self.most_edges() { self.clear(memory) } else { Ok(()) }
     }
 
     fn edges_with(&self, block: u64, input: &Range<u64>) -> usize {

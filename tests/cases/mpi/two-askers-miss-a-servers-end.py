@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""Two OS threads each wait for the answer to a request whose server ends without decoding it. Both must get RecvError, and they do if their
-thread has never been preempted. After a preemption their waits do not end when the job stands still, so nobody asks after the server."""
+"""Two OS threads each wait for the answer to a request whose server ends without decoding it. Both must get RecvError, whether or not their
+thread has ever been preempted. For that their waits must end when the job stands still, so that they ask after the server."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 crate = SCRATCH / "askers"

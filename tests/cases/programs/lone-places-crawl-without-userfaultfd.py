@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A program goes round the middles of 600 small mapped inputs, on an idle node that is denied userfaultfd. It should take about a second, as it does
-with the argument `with-userfaultfd`. But no gap can be filled between such places, so the worker empties its cache at every 512th, and every read is a fault."""
+with the argument `with-userfaultfd`. No gap can be filled between such places, so each takes mappings of its own."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 source = SCRATCH / "middles.c"

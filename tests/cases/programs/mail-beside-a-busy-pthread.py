@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """In each of two ranks a pthread computes until it is told to stop, while the main one exchanges 1,000 messages and then tells it. The job must finish.
-Instead each receive that finds nothing at once gives the other pthread a whole slice, so it takes minutes."""
+If each receive that found nothing at once gave the other pthread a whole slice, it would take minutes."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 source = SCRATCH / "busy.c"

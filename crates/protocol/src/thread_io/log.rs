@@ -47,6 +47,8 @@ pub enum Entry {
     Timeouts(u8),
     /// A child has ended, having sent these messages to these ports. It is no answer: see `inline`.
     Inlined(ThreadId, Vec<(u64, Bytes)>),
+    /// A wait for news timed out because the whole job stood still.
+    Stalled,
 }
 
 impl Entry {

@@ -121,6 +121,9 @@ pub struct ThreadIo {
     /// Something has happened on a stream since a receive last waited [`UNTIL_NEWS`].
     #[serde(skip)]
     has_news: bool,
+    /// The last receive was such a wait, and ended because the whole job stood still.
+    #[serde(skip)]
+    pub has_stalled: bool,
     /// The thread is blocked in a send.
     sending: bool,
     /// What the node has been asked, and its answer until the thread collects it.
@@ -255,6 +258,7 @@ impl ThreadIo {
             wait: None,
             polled_at: None,
             has_news: false,
+            has_stalled: false,
             sending: false,
             need: None,
             answer: None,

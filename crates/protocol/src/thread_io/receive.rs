@@ -43,6 +43,9 @@ pub struct Wait {
     /// When to ask a named sender whether it has ended.
     poll_at: Option<Duration>,
     polls: u32,
+    /// Its deadline did come early. After a move, the next stall says so again.
+    #[serde(skip)]
+    has_stalled: bool,
 }
 
 impl Wait {
@@ -83,6 +86,7 @@ impl ThreadIo {
                         }
                     }
                     Some(Entry::TimedOut) if timeout.is_some() => Entry::TimedOut,
+                    Some(Entry::Stalled) if timeout == Some(UNTIL_NEWS) => Entry::Stalled,
                     Some(Entry::SenderEnded) if from.is_some() => Entry::SenderEnded,
                     Some(_) => return io.asked_otherwise(fx),
                 };
@@ -93,12 +97,13 @@ impl ThreadIo {
             if is_named_rank && matches!(outcome, Entry::Sender(_)) && io.dependence.count(fx.now) {
                 fx.events.push(Event::Vote);
             }
+            io.has_stalled = outcome == Entry::Stalled;
             Poll::Ready(match outcome {
                 Entry::Sender(from) => {
                     let len = io.inbox.next_len(Key { peer: from, port });
                     Ok(Envelope { from, len: len.expect("the message was just seen") })
                 }
-                Entry::TimedOut => Err(MailError::TimedOut),
+                Entry::TimedOut | Entry::Stalled => Err(MailError::TimedOut),
                 _ => Err(MailError::SenderEnded),
             })
         })
@@ -160,6 +165,7 @@ impl ThreadIo {
             expired: false,
             poll_at: from.map(|_| fx.now + Backoff::WAITING.after(0)),
             polls: 0,
+            has_stalled: false,
         });
         let has_news = ends_at_news && mem::take(&mut self.has_news);
         if has_news || wait.deadline.is_some_and(|deadline| deadline <= fx.now) {
@@ -168,7 +174,8 @@ impl ThreadIo {
             if let Some(peer) = from {
                 self.inbox.note_timeout(Key { peer, port }, &mut fx.post(self.identity));
             }
-            return Poll::Ready(Entry::TimedOut);
+            let has_stalled = ends_at_news && wait.has_stalled && !self.is_v1;
+            return Poll::Ready(if has_stalled { Entry::Stalled } else { Entry::TimedOut });
         }
         self.wait = Some(wait);
         Poll::Pending
@@ -229,6 +236,7 @@ impl ThreadIo {
     pub(super) fn end_wait_for_stall(&mut self, fx: &mut Effects) {
         if let Some(wait) = self.wait.as_mut().filter(|wait| wait.ends_at_stall) {
             (wait.deadline, wait.expired, fx.wake) = (Some(fx.now), true, true);
+            wait.has_stalled = true;
         }
     }
 

@@ -75,6 +75,17 @@ impl Thread {
         }
     }
 
+    /// About how long the running fibre would wait for its next turn, if all that are ready had to be
+    /// preempted in their last. Otherwise nothing.
+    pub(super) fn cost_of_giving_way(&self) -> Duration {
+        let fibres = &self.state.process.fibres;
+        let mut ready = fibres.others.iter().map(|(fibre, _)| fibre).filter(|it| it.wait.is_none());
+        match ready.all(|fibre| fibre.preempted.is_some()) {
+            true => fibres.slice.least_length(self.space.used_bytes()) + fibres.slice.wait,
+            false => Duration::ZERO,
+        }
+    }
+
     pub(in crate::thread) fn on_interrupt(&mut self) -> Next {
         let (fibres, thread_bytes) = (&self.state.process.fibres, self.space.used_bytes());
         let is_early = fibres.slice.used < fibres.slice.length(thread_bytes);

@@ -5,6 +5,9 @@
 //! fibres, and that one may have been about to send what the sender needs. So the receive only looks,
 //! which is logged. If nothing has come it gives way, and is made again in its fibre's next turn.
 //!
+//! But a fibre that had to be preempted would keep the turn for a whole slice. So if only such fibres are ready,
+//! a receive's first look waits for as long as that would take.
+//!
 //! Once every ready fibre has looked in vain, the last waits for news on any stream, and then they all
 //! look again. So their thread counts as blocked, and a sender that must get ahead of it can.
 
@@ -12,9 +15,9 @@ use super::fibres::Leaving;
 use crate::cpu::Reg;
 use crate::thread::{Outcome, Thread, ready};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{mem, time::Duration};
 use tidewater_abi::{GATE_ADDRESS, Receive};
-use tidewater_model::ThreadId;
+use tidewater_model::{Behaviour, ThreadId};
 use tidewater_protocol::thread_io::{Effects, Envelope, MailError, UNTIL_NEWS};
 
 /// When a receive that may take several turns times out.
@@ -23,6 +26,13 @@ pub(super) struct Deadline {
     at_ns: u64,
     /// By this turn's reading of the clock, which a call that blocks must not log twice.
     left_ns: Option<u64>,
+}
+
+/// What has happened so far to a receive that takes several turns.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Progress {
+    has_looked: bool,
+    has_stalled: bool,
 }
 
 impl Thread {
@@ -42,6 +52,9 @@ impl Thread {
         let is_endless = timeout_ns >= Receive::UNTIL_STALLED;
         let timeout = match only_looks {
             true if is_endless && self.state.process.fibres.others_need_mail() => Some(UNTIL_NEWS),
+            true if self.behaves_as(Behaviour::V2) && !self.task().receive.has_looked => {
+                Some(self.cost_of_giving_way().min(Duration::from_nanos(left_ns)))
+            }
             true => Some(Duration::ZERO),
             false => (left_ns != Receive::FOREVER).then(|| Duration::from_nanos(left_ns)),
         };
@@ -49,13 +62,19 @@ impl Thread {
 
         let fibres = &mut self.state.process.fibres;
         let deadline = fibres.running.deadline.take();
+        let has_stalled =
+            mem::take(&mut fibres.running.task.receive).has_stalled || self.io.has_stalled;
         if timeout == Some(UNTIL_NEWS) {
-            fibres.others.iter_mut().for_each(|(fibre, _)| fibre.has_looked_in_vain = false);
+            for (fibre, _) in &mut fibres.others {
+                fibre.task.receive.has_stalled |=
+                    mem::take(&mut fibre.has_looked_in_vain) && self.io.has_stalled;
+            }
         }
         if only_looks && matches!(found, Err(MailError::TimedOut)) {
             (fibres.leaving, fibres.running.has_looked_in_vain) =
                 (Some(Leaving::ForNow), is_endless);
-            if left_ns > 0 {
+            if left_ns > 0 && !(has_stalled && timeout_ns == Receive::UNTIL_STALLED) {
+                fibres.running.task.receive.has_looked = true;
                 fibres.running.deadline = deadline.map(|it| Deadline { left_ns: None, ..it });
                 self.state.registers[Reg::Rip] = GATE_ADDRESS as u64;
             }

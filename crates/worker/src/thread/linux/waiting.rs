@@ -24,6 +24,7 @@ pub struct Task {
     now_ns: Option<u64>,
     /// How many turns it has given up without waiting for anything.
     pub(super) busy_turns: u32,
+    pub(super) receive: super::receiving::Progress,
     pub(super) pending: Vec<Info>,
     /// The mask to go back to, while a call has one of its own.
     pub(super) usual_mask: Option<u64>,
