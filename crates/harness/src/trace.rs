@@ -35,6 +35,9 @@ pub struct Trace {
     #[serde(default)]
     pub hindered: Vec<Hindered>,
     pub outages: Vec<Outage>,
+    /// Threads that went back to a checkpoint while preempted nodes had their notice.
+    #[serde(default)]
+    pub restored_in_notices: u64,
     pub samples: Vec<Sample>,
     pub views: Vec<View>,
     /// Where every thread was just before the spike.

@@ -65,6 +65,9 @@ impl Figures {
         if trace.leases_lost > 0 {
             failures.push(format!("{} leases were lost without a fault", trace.leases_lost));
         }
+        if trace.restored_in_notices > 0 {
+            failures.push(format!("notices cost {} threads their work", trace.restored_in_notices));
+        }
         failures
     }
 }

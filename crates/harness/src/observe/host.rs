@@ -1,7 +1,9 @@
 //! Watches for what would make a local run's figures mean less, and notes it beside them.
 
 use super::{Recorder, process::TICKS_PER_S};
-use crate::{faults::Witnesses, figures::percentile, testbed::Testbed};
+use crate::{
+    faults::Witnesses, figures::percentile, scenario::Fault, testbed::Testbed, trace::Outage,
+};
 use std::{fs, thread};
 
 const PERIOD_S: f64 = 0.5;
@@ -39,6 +41,11 @@ pub fn watch(recorder: &Recorder, testbed: &Testbed, witnesses: Option<&Witnesse
     let mut runnable = Vec::new();
     recorder.every(PERIOD_S, || {
         for (name, status) in testbed.cluster.take_exits() {
+            let had_notice =
+                |it: &Outage| it.fault == Fault::Preempt && testbed.node_name(it.node) == name;
+            if status.success() && recorder.trace().outages.iter().any(had_notice) {
+                continue;
+            }
             recorder
                 .note(format!("{name} DIED unasked ({status}); its log is in target/bench/logs"));
             witnesses.inspect(|it| it.note_death(name, status.to_string()));

@@ -11,6 +11,8 @@ use tidewater_model::api::NodeInfo;
 
 /// How far back "busiest" looks.
 const LATELY_S: f64 = 2.0;
+/// How long a preempted machine lives after its SIGTERM.
+const NOTICE_S: f64 = 30.0;
 const POLL_S: f64 = 0.05;
 
 /// Strikes `count` nodes together: the one that is named, and those that follow it.
@@ -40,8 +42,11 @@ pub(super) fn inflict(
     let struck_s = stage.witnesses.map(|it| it.note_struck(format!("{fault:?} node"), &names));
     let others = if count > 1 { format!(" and {} more", count - 1) } else { String::new() };
     recorder.note(format!("{fault:?} of {}{others} at {from:.1} s", names[0]));
+    if fault == Fault::Preempt {
+        serve_notice(stage, testbed, &nodes, during)?;
+    }
     if lasts_s.is_some_and(|lasts_s| recorder.sleep_until(from + lasts_s)) {
-        let silent_from_s = struck_s.filter(|_| fault != Fault::Crash);
+        let silent_from_s = struck_s.filter(|_| matches!(fault, Fault::Pause | Fault::Isolate));
         stage.witnesses.inspect(|it| it.note_healing(&names, silent_from_s));
         testbed.heal(&nodes, fault)?;
         // Until a restarted node has joined, the cluster still shows the threads that died with it.
@@ -59,6 +64,31 @@ pub(super) fn inflict(
         }
     }
     Ok(())
+}
+
+/// Waits out the nodes' notice, notes what it cost, and takes their machines away.
+fn serve_notice(stage: &Stage, testbed: &Testbed, nodes: &[usize], during: Span) -> Result<()> {
+    let (recorder, names) = (stage.recorder, names(testbed, nodes));
+    let restores = |infos: &[NodeInfo]| -> u64 {
+        infos
+            .iter()
+            .filter(|it| !names.contains(&it.name))
+            .map(|it| it.counters.threads_restored)
+            .sum()
+    };
+    let mut infos = stage.client.nodes()?;
+    let (before, mut took_s) = (restores(&infos), 0.0);
+    while recorder.now() < during.from + NOTICE_S
+        && recorder.sleep_until(recorder.now() + 4.0 * POLL_S)
+    {
+        if infos.iter().any(|it| names.contains(&it.name) && it.session.is_some()) {
+            took_s = recorder.now() - during.from;
+        }
+        infos = stage.client.nodes()?;
+    }
+    recorder.trace().restored_in_notices += restores(&infos).saturating_sub(before);
+    recorder.note(format!("the nodes used {took_s:.1} s of their {NOTICE_S} s of notice"));
+    testbed.take_away(nodes)
 }
 
 /// Puts witnesses on the nodes that a fault is going to strike, if those are known by now.

@@ -129,6 +129,8 @@ pub enum Fault {
     Crash,
     Pause,
     Isolate,
+    /// SIGTERM, and then the machine and its disk are taken away, as a spot machine's are.
+    Preempt,
 }
 
 /// What slows a node down for the rest of a run. Nobody is told of it.

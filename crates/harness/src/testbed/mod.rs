@@ -15,6 +15,7 @@ use anyhow::{Context, Result};
 use firewall::Firewall;
 use network::Network;
 use quota::Quota;
+use rustix::process::Signal;
 use std::{fs, path::PathBuf};
 use tempfile::TempDir;
 use tidewater_local::{Cluster, Layout, NodeOptions, cores};
@@ -130,15 +131,23 @@ impl Testbed {
         let names = || nodes.iter().map(|&node| self.node_name(node));
         match self.nearest_fault(fault) {
             Fault::Crash => self.cluster.kill_together(names()),
+            Fault::Preempt => names().try_for_each(|name| self.cluster.signal(name, Signal::TERM)),
             Fault::Isolate => self.set_connected(nodes, false),
             Fault::Pause => names().try_for_each(|name| self.cluster.pause(name)),
         }
     }
 
+    /// Kills the nodes, and empties their disks.
+    pub fn take_away(&self, nodes: &[usize]) -> Result<()> {
+        self.strike(nodes, Fault::Crash)?;
+        let mut disks = nodes.iter().map(|&node| self.cluster.dir_of(self.node_name(node)));
+        Ok(disks.try_for_each(fs::remove_dir_all)?)
+    }
+
     pub fn heal(&self, nodes: &[usize], fault: Fault) -> Result<()> {
         let mut names = nodes.iter().map(|&node| self.node_name(node));
         match self.nearest_fault(fault) {
-            Fault::Crash => names.try_for_each(|name| self.cluster.restart(name)),
+            Fault::Crash | Fault::Preempt => names.try_for_each(|name| self.cluster.restart(name)),
             Fault::Isolate => self.set_connected(nodes, true),
             Fault::Pause => names.try_for_each(|name| self.cluster.resume(name)),
         }
