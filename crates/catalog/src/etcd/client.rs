@@ -1,7 +1,8 @@
 //! Unary gRPC calls to the members of an etcd cluster, over mutual TLS.
 //!
 //! A member that has died, is paused or has lost its leader rarely says so: it just does not answer.
-//! So a call never waits for a verdict on one member before it also tries the next.
+//! So a call never waits for a verdict on one member before it also tries the next, unless that
+//! one's reply is arriving. A second copy would only compete with it for the link.
 
 use super::api::Rpc;
 use crate::Error;
@@ -12,7 +13,7 @@ use h2::client::SendRequest;
 use http::{HeaderMap, Request, Uri};
 use prost::Message;
 use rustls::{ClientConfig, pki_types::ServerName};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::{sync::Arc, time::Duration};
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
@@ -67,7 +68,10 @@ impl Client {
     /// Tries until some member answers. The request may take effect more than once, and late.
     pub async fn call<R: Rpc>(&self, request: &R) -> R::Reply {
         let (body, started) = (frame(request), Instant::now());
-        let attempt = async |at: usize| (at, self.members[at].call::<R>(body.clone()).await);
+        let is_arriving = AtomicBool::new(false);
+        let attempt = async |at: usize| {
+            (at, self.members[at].call_noting::<R>(body.clone(), &is_arriving).await)
+        };
         let mut turn = self.preferred.load(Relaxed);
         let mut attempts = FuturesUnordered::new();
         let (mut next_attempt, mut patience, mut warned) = (started, self.first_patience, false);
@@ -92,6 +96,9 @@ impl Client {
                 },
                 () = sleep_until(next_attempt) => {
                     if !attempts.is_empty() {
+                        if is_arriving.swap(false, Relaxed) {
+                            next_attempt = Instant::now() + patience;
+                        }
                         patience = patience.mul_f64(1.5).min(MAX_PATIENCE);
                     }
                 }
@@ -194,15 +201,30 @@ impl Member {
     }
 
     async fn call<R: Rpc>(&self, body: Bytes) -> anyhow::Result<R::Reply> {
+        self.call_noting::<R>(body, &AtomicBool::new(false)).await
+    }
+
+    /// Sets `is_arriving` at each piece of the reply.
+    async fn call_noting<R: Rpc>(
+        &self,
+        body: Bytes,
+        is_arriving: &AtomicBool,
+    ) -> anyhow::Result<R::Reply> {
         let exchange = async {
-            let reply = timeout(ATTEMPT_DEADLINE, self.exchange(R::PATH, body)).await??;
+            let reply =
+                timeout(ATTEMPT_DEADLINE, self.exchange(R::PATH, body, is_arriving)).await??;
             anyhow::ensure!(reply.len() >= GRPC_PREFIX_BYTES, "the reply is empty");
             Ok(R::Reply::decode(reply.slice(GRPC_PREFIX_BYTES..))?)
         };
         exchange.await.with_context(|| format!("etcd at {}", self.address))
     }
 
-    async fn exchange(&self, path: &str, body: Bytes) -> anyhow::Result<Bytes> {
+    async fn exchange(
+        &self,
+        path: &str,
+        body: Bytes,
+        is_arriving: &AtomicBool,
+    ) -> anyhow::Result<Bytes> {
         let request = Request::post(format!("https://{}{path}", self.address))
             .header("content-type", "application/grpc")
             .header("te", "trailers")
@@ -217,6 +239,7 @@ impl Member {
         let mut reply = Vec::new();
         while let Some(data) = receiving.data().await.transpose()? {
             receiving.flow_control().release_capacity(data.len())?;
+            is_arriving.store(true, Relaxed);
             reply.extend_from_slice(&data);
         }
         check_status(&receiving.trailers().await?.context("the reply has no status")?)?;

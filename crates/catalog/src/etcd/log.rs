@@ -38,7 +38,8 @@ const LAST: u8 = 2;
 /// Reading a key takes etcd about as long as reading this many bytes.
 const KEY_COST_BYTES: u64 = 1 << 10;
 const MIN_FOLD_BYTES: u64 = 4 << 20;
-const CHUNKS_PER_READ: i64 = 256;
+/// etcd sends nothing until it has the whole reply, and that must be sooner than the client asks another member.
+const CHUNKS_PER_READ: u64 = 16;
 
 /// As it is serialised: `Bytes` is copied whole, where a `Vec<u8>` would go byte by byte.
 type Stored = Vec<(Bytes, Option<Bytes>)>;
@@ -231,21 +232,26 @@ async fn read_run(
     ops::Range { start: first, end }: ops::Range<u64>,
     local: bool,
 ) -> Result<Vec<Bytes>, Error> {
-    let mut chunks = Vec::new();
+    let (mut chunks, mut seems_ended) = (Vec::new(), false);
     loop {
         let next_key = |chunks: &[Bytes]| chunk_key(prefix, first + chunks.len() as u64);
-        let (key, end) = (next_key(&chunks), chunk_key(prefix, end));
-        let page = source.read(Range { key, end, limit: CHUNKS_PER_READ, local }).await?;
-        let last_page = (page.len() as i64) < CHUNKS_PER_READ;
+        // etcd counts all the keys in a range, so only the last read looks beyond its own page.
+        let page_end =
+            if seems_ended { end } else { end.min(first + chunks.len() as u64 + CHUNKS_PER_READ) };
+        let is_last = page_end == end;
+        let (key, end) = (next_key(&chunks), chunk_key(prefix, page_end));
+        let page = source.read(Range { key, end, limit: CHUNKS_PER_READ as i64, local }).await?;
+        let is_short = (page.len() as u64) < CHUNKS_PER_READ;
         for pair in page {
             if pair.key != next_key(&chunks) {
                 return Err(damaged(format!("{} is missing", next_key(&chunks))));
             }
             chunks.push(seal::open(&pair)?);
         }
-        if last_page {
+        if is_short && is_last {
             return Ok(chunks);
         }
+        seems_ended = is_short;
     }
 }
 

@@ -1,10 +1,11 @@
 //! Supervised etcd members on loopback, and ways to hurt them.
 
-use crate::until;
+use crate::{slow_link, until};
 use rustix::process::{Pid, Signal, kill_process};
 use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 use std::{fs, future::poll_fn, pin::pin, process::Command, sync::Arc, task::Poll, thread};
 use tempfile::TempDir;
@@ -69,6 +70,18 @@ impl Cluster {
 
     pub async fn catalog_as(&self, credentials: &Credentials, members: &[usize]) -> Catalog {
         let urls = members.iter().map(|&member| self.addresses[member].client_url()).collect();
+        Catalog::etcd(urls, credentials.controller_client_config()).await.unwrap()
+    }
+
+    /// Through links of about 30 MB/s. `received` counts the bytes that the members send.
+    pub async fn catalog_from_afar(&self, received: &Arc<AtomicUsize>) -> Catalog {
+        let mut urls = Vec::new();
+        for Address { host, client_port, .. } in &self.addresses {
+            let listener = tokio::net::TcpListener::bind((&**host, 0)).await.unwrap();
+            urls.push(format!("https://{}", listener.local_addr().unwrap()));
+            tokio::spawn(slow_link::relay(listener, *client_port, received.clone()));
+        }
+        let credentials = Credentials::load(self.dir.path().join("keys")).unwrap();
         Catalog::etcd(urls, credentials.controller_client_config()).await.unwrap()
     }
 

@@ -5,6 +5,7 @@ mod conformance;
 mod damage;
 mod etcd_faults;
 mod etcd_overlaps;
+mod slow_link;
 mod writer;
 
 use std::time::Duration;
