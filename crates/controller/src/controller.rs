@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_catalog::{Catalog, Contents, Term};
 use tidewater_transport::Endpoint;
+use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 
 /// Lets another controller win after this one has failed, and keeps a full disk from spinning it.
@@ -61,10 +62,10 @@ impl Controller {
 
     /// Leads whenever it can. Returns only if the catalog is not this folder's, or holds a record that
     /// it cannot read.
-    pub async fn take_turns(&self) -> anyhow::Result<()> {
+    pub async fn take_turns(&self, deciders: &Handle) -> anyhow::Result<()> {
         loop {
             let why = match self.win_term().await {
-                Ok((term, saved)) => self.lead(term, saved).await?,
+                Ok((term, saved)) => self.lead(term, saved, deciders).await?,
                 Err(mismatch @ identity::Error::Mismatch { .. }) => return Err(mismatch.into()),
                 // Even if the catalog is damaged, the others need this controller's store.
                 Err(error) => error.to_string(),
@@ -81,7 +82,7 @@ impl Controller {
     }
 
     /// Returns why the term ended.
-    async fn lead(&self, term: Term, saved: Contents) -> anyhow::Result<String> {
+    async fn lead(&self, term: Term, saved: Contents, deciders: &Handle) -> anyhow::Result<String> {
         let number = term.number();
         let state = block_in_place(|| State::load(&saved, number, &self.settings, clock::now()))
             .context("the catalog is corrupt, or was written by another version of Tidewater")?;
@@ -102,7 +103,7 @@ impl Controller {
             gave_way = true;
             why
         };
-        let why = leader.run(term, &self.settings, give_way).await;
+        let why = leader.run(term, &self.settings, deciders, give_way).await;
         *self.leader.write() = None;
         if gave_way {
             tracing::warn!("{why}");

@@ -6,6 +6,7 @@
 
 use crate::clock;
 use crate::error::{Error, Result};
+use crate::lease_table::LeaseTable;
 use crate::output::Outputs;
 use crate::sources::Sources;
 use crate::state::{Settings, State};
@@ -18,9 +19,11 @@ use tidewater_model::api::Effort;
 use tidewater_protocol::lineage::{Lineage, Position};
 use tidewater_protocol::wire::{cell, peer};
 use tidewater_sabotage::{Step, reach};
+use tidewater_scheduler::{Plan, Planner};
 use tidewater_transport::Endpoint;
-use tokio::sync::{Notify, watch};
-use tokio::task::JoinSet;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, RwLock, RwLockReadGuard, watch};
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
 const TICK: Duration = Duration::from_millis(20);
@@ -29,6 +32,7 @@ const SWEEP_EVERY: Duration = Duration::from_secs(5);
 pub struct Leader {
     pub store: Arc<Store>,
     pub lineage: Arc<Lineage>,
+    pub leases: Arc<LeaseTable>,
     pub outputs: Outputs,
     pub sources: Mutex<Sources>,
     pub effort: Mutex<Effort>,
@@ -39,6 +43,9 @@ pub struct Leader {
     state: Mutex<State>,
     endpoint: Endpoint,
     unsaved: Notify,
+    plan_due: Notify,
+    /// Held for writing while the planner is lent out.
+    planning: RwLock<()>,
     /// The last batch that was saved, or `None` once the term is over.
     saved: watch::Sender<Option<u64>>,
 }
@@ -51,12 +58,14 @@ pub struct Held<T> {
 
 impl Leader {
     pub fn new(term: Term, state: State, endpoint: Endpoint, store: Arc<Store>) -> Self {
-        let lineage = state.lineage.clone();
+        let (lineage, leases) = (state.lineage.clone(), state.leases.clone());
         let (state, saved) = (Mutex::new(state), watch::Sender::new(Some(0)));
-        let (outputs, sources, effort, lacks_room, unsaved) = Default::default();
+        let (outputs, sources, effort, lacks_room, unsaved, plan_due, planning) =
+            Default::default();
         Self {
             store,
             lineage,
+            leases,
             outputs,
             sources,
             effort,
@@ -65,6 +74,8 @@ impl Leader {
             state,
             endpoint,
             unsaved,
+            plan_due,
+            planning,
             saved,
         }
     }
@@ -83,10 +94,15 @@ impl Leader {
         self.release(self.hold(decision)).await
     }
 
+    /// No plan is made while this is held, so a decision can read the planner, and has its threads placed at once.
+    pub async fn between_plans(&self) -> RwLockReadGuard<'_, ()> {
+        self.planning.read().await
+    }
+
     /// The first half of [`Leader::decide`], for a caller whose decisions must be made in order.
     pub fn hold<T>(&self, decision: impl FnOnce(&mut State) -> T) -> Held<T> {
         let mut state = self.state.lock();
-        let (began, plans) = (clock::now(), state.plans());
+        let began = clock::now();
         state.set_time(began);
         let value = decision(&mut state);
         state.settle();
@@ -94,7 +110,10 @@ impl Leader {
         if state.has_unsaved() {
             self.unsaved.notify_one();
         }
-        self.note_decision(clock::now() - began, state.plans() - plans);
+        if state.is_plan_due() {
+            self.plan_due.notify_one();
+        }
+        self.note_decision(clock::now() - began);
         drop(state);
         for (steward, pokes) in pokes {
             match steward {
@@ -105,12 +124,35 @@ impl Leader {
         Held { value, batch }
     }
 
-    fn note_decision(&self, took: Duration, plans: u64) {
+    fn note_decision(&self, took: Duration) {
         let (mut effort, took_s) = (self.effort.lock(), took.as_secs_f64());
         effort.deciding_s += took_s;
         effort.longest_decision_s = effort.longest_decision_s.max(took_s);
-        effort.plans += plans;
-        effort.planning_s += if plans > 0 { took_s } else { 0.0 };
+    }
+
+    /// Makes a plan without the lock, and applies it. It blocks.
+    pub fn plan(&self, make: impl FnOnce(&mut Planner, Duration) -> Plan) {
+        let _planning = self.planning.blocking_write();
+        // The clock is read under the lock, so that all that the planner misses comes later.
+        let (mut planner, began) = (self.state.lock().lend_planner(), clock::now());
+        let plan = make(&mut planner, began);
+        let missed = self.state.lock().take_missed_inputs();
+        missed.into_iter().for_each(|input| input(&mut planner));
+        let took = clock::now() - began;
+        self.decide_at_once(|state| state.apply_plan(planner, plan, began));
+        let mut effort = self.effort.lock();
+        effort.plans += 1;
+        effort.planning_s += took.as_secs_f64();
+    }
+
+    async fn keep_planning(self: Arc<Self>) {
+        loop {
+            self.plan_due.notified().await;
+            if self.state.lock().is_plan_due() {
+                let leader = self.clone();
+                _ = spawn_blocking(move || leader.plan(Planner::plan)).await;
+            }
+        }
     }
 
     pub async fn release<T>(&self, held: Held<T>) -> Result<T> {
@@ -155,23 +197,25 @@ impl Leader {
         self: &Arc<Self>,
         term: Term,
         settings: &Settings,
+        deciders: &Handle,
         resign: impl Future<Output = String>,
     ) -> String {
-        // These wait for disks, which would hold up every other branch of the `select!`.
-        let mut chores = JoinSet::new();
-        chores.spawn(self.clone().watch_for_losses());
-        chores.spawn(crate::repairs::keep_repairing(self.clone()));
+        let (mut chores, mut saving) = (JoinSet::new(), JoinSet::new());
+        saving.spawn_on(self.clone().save_batches(term.clone()), deciders);
+        chores.spawn_on(self.clone().tick(), deciders);
+        chores.spawn_on(self.clone().keep_planning(), deciders);
+        chores.spawn_on(self.clone().announce(term.number(), settings.clone()), deciders);
+        chores.spawn_on(self.clone().watch_for_losses(), deciders);
+        chores.spawn_on(crate::repairs::keep_repairing(self.clone()), deciders);
         for controller in self.store.others().map(Some).chain([None]) {
-            chores.spawn(self.clone().sweep(controller.map(String::from)));
+            chores.spawn_on(self.clone().sweep(controller.map(String::from)), deciders);
         }
         let why = tokio::select! {
             why = resign => why,
-            why = self.save_batches(&term) => why,
+            Some(Ok(why)) = saving.join_next() => why,
             () = term.lost() => "the catalog no longer names this controller".into(),
-            never = self.tick() => never,
-            never = self.announce(term.number(), settings) => never,
         };
-        chores.abort_all();
+        drop((chores, saving));
         self.term.lock().take();
         self.saved.send_replace(None);
         self.outputs.retain(|_| false);
@@ -179,7 +223,7 @@ impl Leader {
     }
 
     /// Group commit: whatever is decided while one batch is written makes up the next.
-    async fn save_batches(&self, term: &Term) -> String {
+    async fn save_batches(self: Arc<Self>, term: Term) -> String {
         loop {
             let Some((writes, batch)) = self.state.lock().take_batch() else {
                 self.unsaved.notified().await;
@@ -195,11 +239,11 @@ impl Leader {
             }
             reach(Step::BatchSaved);
             let number = self.decide_at_once(|state| state.publish(batch));
-            self.saved.send_replace(Some(number));
+            self.saved.send_modify(|saved| *saved = saved.and(Some(number)));
         }
     }
 
-    async fn tick(&self) -> String {
+    async fn tick(self: Arc<Self>) {
         loop {
             // Nodes are turned away while the term is in doubt, so their silence means nothing.
             if self.is_valid() {
@@ -210,7 +254,7 @@ impl Leader {
     }
 
     /// Tells the stewards where to send their rounds, this controller's own among them.
-    async fn announce(&self, term: u64, settings: &Settings) -> String {
+    async fn announce(self: Arc<Self>, term: u64, settings: Settings) {
         let notice = cell::Notice::Leading { term, address: settings.address.clone() };
         loop {
             if self.store.others().next().is_some() && self.state.lock().needs_stewards() {

@@ -18,9 +18,11 @@ mod error;
 mod health;
 mod identity;
 mod leader;
+mod lease_table;
 mod member_list;
 mod output;
 mod peers;
+mod pool;
 mod port;
 mod reach;
 mod records;
@@ -68,12 +70,12 @@ pub fn main(args: Args) -> anyhow::Result<()> {
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.worker_threads(cores.clamp(2, 8)).thread_keep_alive(SPARE_THREADS_KEPT);
     let runtime = runtime.enable_all().build()?;
-    let outcome = runtime.block_on(run(args));
+    let outcome = runtime.block_on(run(args, |_| ()));
     runtime.shutdown_background();
     outcome
 }
 
-async fn run(args: Args) -> anyhow::Result<()> {
+async fn run(args: Args, on_start: impl FnOnce(&Arc<Controller>)) -> anyhow::Result<()> {
     let credentials = Credentials::load(&args.credentials)?;
     anyhow::ensure!(
         credentials.role() == Role::Controller,
@@ -106,12 +108,15 @@ async fn run(args: Args) -> anyhow::Result<()> {
         forget_after: args.forget_after,
     };
     let controller = Arc::new(Controller::new(settings, admin_token, endpoint, catalog, store));
+    on_start(&controller);
+    // Only these threads and the API's take the leader's lock. The sockets and the catalog's beats never wait for it.
+    let deciders = pool::Pool::start("leader", 2)?;
     tokio::spawn(keep_trimming());
     tokio::spawn(controller.store.clone().keep_probing());
-    tokio::spawn(port::serve(controller.clone(), incoming));
-    let _api = api::Server::start(controller.clone(), https, credentials.https_server_config())?;
+    tokio::spawn(port::serve(controller.clone(), incoming, deciders.handle().clone()));
+    let _api = api::start(controller.clone(), https, credentials.https_server_config())?;
     tokio::select! {
-        outcome = controller.take_turns() => outcome,
+        outcome = controller.take_turns(deciders.handle()) => outcome,
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
     }

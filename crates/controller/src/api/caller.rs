@@ -14,6 +14,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
 use futures::TryStreamExt;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,17 +39,17 @@ pub struct Admin(pub Arc<Leader>);
 struct Slot(Arc<Mutex<Option<OwnedSemaphorePermit>>>);
 
 impl Caller {
-    /// As [`Leader::decide`], and charges the time to the caller's tenant.
+    /// As [`Leader::decide`], but between plans. It charges the time to the caller's tenant.
     pub async fn decide<T>(&self, decision: impl FnOnce(&mut State) -> T) -> Result<T> {
-        let Some(limits) = &self.limits else { return self.leader.decide(decision).await };
-        let turns = limits.leader_turns().await;
-        let mut began = Duration::ZERO;
+        let turns = OptionFuture::from(self.limits.as_ref().map(|it| it.leader_turns())).await;
+        let (between_plans, mut began) = (self.leader.between_plans().await, Duration::ZERO);
         let held = self.leader.hold(|state| {
             began = clock::now();
             decision(state)
         });
         let ended = clock::now();
-        turns.into_iter().for_each(|turn| turn.charge(began, ended));
+        drop(between_plans);
+        turns.into_iter().flatten().for_each(|turn| turn.charge(began, ended));
         self.leader.release(held).await
     }
 

@@ -20,7 +20,7 @@ mod submit;
 mod tenants;
 
 pub use limits::Limits;
-pub use server::Server;
+pub use server::start;
 
 use crate::controller::Controller;
 use crate::error::Error;

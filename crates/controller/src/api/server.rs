@@ -5,6 +5,7 @@
 
 use super::connections::Connections;
 use crate::controller::Controller;
+use crate::pool::Pool;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -14,7 +15,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::TcpListener;
-use tokio::runtime::{Builder, Runtime};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
@@ -26,32 +26,18 @@ const IDLE_PATIENCE: Duration = Duration::from_secs(60);
 /// For each connection, each way. It also bounds a request's headers.
 const BUFFER_BYTES: usize = 64 << 10;
 
-/// Serves clients until it is dropped.
-pub struct Server(Option<Runtime>);
-
-impl Server {
-    pub fn start(
-        controller: Arc<Controller>,
-        listener: TcpListener,
-        tls: ServerConfig,
-    ) -> io::Result<Self> {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let mut runtime = Builder::new_multi_thread();
-        runtime.worker_threads((cores / 2).clamp(1, 4)).thread_name("api").enable_all();
-        runtime.thread_keep_alive(crate::SPARE_THREADS_KEPT);
-        let (listener, runtime) = (listener.into_std()?, runtime.build()?);
-        runtime.spawn(async move {
-            let listener = TcpListener::from_std(listener).expect("it was just a tokio socket");
-            serve(controller, listener, tls).await
-        });
-        Ok(Self(Some(runtime)))
-    }
-}
-
-impl Drop for Server {
-    fn drop(&mut self) {
-        self.0.take().into_iter().for_each(Runtime::shutdown_background);
-    }
+/// Serves clients until the pool is dropped.
+pub fn start(
+    controller: Arc<Controller>,
+    listener: TcpListener,
+    tls: ServerConfig,
+) -> io::Result<Pool> {
+    let (listener, pool) = (listener.into_std()?, Pool::start("api", 1)?);
+    pool.handle().spawn(async move {
+        let listener = TcpListener::from_std(listener).expect("it was just a tokio socket");
+        serve(controller, listener, tls).await
+    });
+    Ok(pool)
 }
 
 async fn serve(controller: Arc<Controller>, listener: TcpListener, tls: ServerConfig) {

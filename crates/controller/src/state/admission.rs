@@ -74,7 +74,8 @@ impl State {
             home_bytes,
             behaviour: Behaviour::CURRENT,
         };
-        self.planner.add_job(&job);
+        let admitted = job.clone();
+        self.planner.tell(move |planner| planner.add_job(&admitted));
         let (key, tenant_name) = (key.clone(), self.tenant_name(tenant));
         let (ranks, program) = (spec.ranks, &spec.name);
         tracing::info!(job = %id, tenant = tenant_name, ranks, program, "job admitted");

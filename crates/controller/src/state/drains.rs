@@ -4,6 +4,7 @@
 
 use super::{Node, State};
 use crate::error::Result;
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewater_model::api::Drained;
 use tidewater_model::units::Size;
@@ -25,6 +26,8 @@ pub(super) struct Drain {
     pub is_stopping: bool,
     /// No operator has asked for it, so it ends when the node restarts.
     pub is_its_own: bool,
+    /// The jobs that were last found to be [shut out](super::shut_out).
+    pub shut_out: BTreeSet<JobId>,
     /// How many copies were last seen to be left, and since when.
     copies_left: (u64, Duration),
 }

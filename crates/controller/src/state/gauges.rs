@@ -37,9 +37,9 @@ struct Reading {
 impl State {
     pub(super) fn sample_gauges(&mut self) {
         let gauges = &mut self.gauges;
-        if self.now < gauges.next_sample {
+        let Some(planner) = self.planner.get().filter(|_| self.now >= gauges.next_sample) else {
             return;
-        }
+        };
         gauges.next_sample = self.now + SAMPLE_EVERY;
         let mut sample = BTreeMap::<_, ShareNow>::new();
         for (id, node) in &self.nodes {
@@ -62,7 +62,7 @@ impl State {
                 .insert(*id, Reading { session, reported_at, counters, cpu: cpu.collect() });
             gauges.counted.add_growth(&last.counters, &counters);
         }
-        for share in self.planner.shares() {
+        for share in planner.shares() {
             sample.entry(share.tenant).or_default().entitled_cpus = share.entitled_now_cpus;
         }
         sample.retain(|_, share| share.entitled_cpus.max(share.used_cpus) >= 1e-3);
@@ -138,7 +138,8 @@ impl State {
     }
 
     fn moving(&self, scope: Scope) -> Vec<Moving> {
-        let from = |&node: &NodeId| self.planner.orders(node).into_iter().map(move |it| (node, it));
+        let Some(planner) = self.planner.get() else { return Vec::new() };
+        let from = |&node: &NodeId| planner.orders(node).into_iter().map(move |it| (node, it));
         let orders = self.nodes.keys().flat_map(from);
         let moving =
             orders.filter(|(_, order)| self.can_see(scope, order.job)).map(|(from, order)| {

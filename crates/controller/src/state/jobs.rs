@@ -136,7 +136,7 @@ impl State {
     pub(super) fn free_job(&mut self, id: JobId) {
         self.stopping.remove(id);
         self.ledger.remove_job(id);
-        self.planner.remove_job(id);
+        self.planner.tell(move |planner| planner.remove_job(id));
         self.plan_soon();
     }
 

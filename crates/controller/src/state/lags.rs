@@ -19,17 +19,18 @@ pub struct Lags {
 impl State {
     /// How long ago the newest of a node's use was that the saved lags allow for.
     pub(super) fn use_saved_ago(&self, node: NodeId) -> Option<Duration> {
-        let until = self.planner.accounted_until(node, self.published.lags_at?)?;
+        let until = self.planner.get()?.accounted_until(node, self.published.lags_at?)?;
         Some(self.now.saturating_sub(until))
     }
 
     /// An idle cluster's lags do not change, so it writes nothing.
     pub(super) fn save_lags(&mut self) {
-        if self.now < self.lags.due_at || !self.planner.are_lags_up_to_date() {
+        let Some(planner) = self.planner.get() else { return };
+        if self.now < self.lags.due_at || !planner.are_lags_up_to_date() {
             return;
         }
         self.lags.due_at = self.now + SAVE_EVERY;
-        let mut lags = self.planner.lags();
+        let mut lags = planner.lags();
         lags.iter_mut().for_each(|(_, cpu_s)| *cpu_s = (*cpu_s * 1e3).round() / 1e3);
         lags.retain(|(_, cpu_s)| *cpu_s != 0.0);
         if lags != self.lags.saved {
@@ -42,7 +43,7 @@ impl State {
             self.published.lags_at = Some(self.now);
         }
 
-        let starved = self.planner.shares().into_iter().filter(|share| share.is_starved());
+        let starved = planner.shares().into_iter().filter(|share| share.is_starved());
         let starved = BTreeSet::from_iter(starved.map(|share| share.tenant));
         for &tenant in starved.difference(&self.lags.starved) {
             tracing::warn!(

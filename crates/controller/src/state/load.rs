@@ -1,9 +1,11 @@
 //! Rebuilds the state from the catalog, at the start of a term.
 
+use super::planning::PlannerSlot;
 use super::published::Batch;
 use super::removal::Tombstone;
 use super::rounds::Route;
 use super::{FIRST_UPTIME_SAVE, HOUSEKEEPING_EVERY, Node, Settings, State};
+use crate::lease_table::LeaseTable;
 use crate::records::{FORMAT, Key, LastIds, Membership, OLDEST_FORMAT, find};
 use anyhow::{Context, ensure};
 use std::collections::BTreeMap;
@@ -49,9 +51,9 @@ impl State {
             if let Some(outcome) = job.history.stopping.clone() {
                 state.directory.stop_job(id, outcome);
             }
-            state.planner.add_job(spec);
+            state.planner.present().add_job(spec);
             for (thread, entry) in state.directory.entries(id) {
-                state.planner.locate(ThreadKey { job: id, thread }, entry.living_on());
+                state.planner.present().locate(ThreadKey { job: id, thread }, entry.living_on());
             }
             state.published.recoveries.insert(id, recoveries);
         }
@@ -75,7 +77,8 @@ impl State {
         match key {
             Key::LastIds => {
                 self.last_ids = decode(value)?;
-                self.leases = Leases::new(self.leases.lease(), self.last_ids.session, self.now);
+                let mut leases = self.leases.lock();
+                *leases = Leases::new(leases.lease(), self.last_ids.session, self.now);
             }
             Key::Disk(node) => self.disks.inherit(node, decode(value)?),
             Key::Format | Key::Cluster | Key::Term(_) => {}
@@ -94,13 +97,14 @@ impl State {
                 let mut node = Node { route, hosted: None, ..Node::new(member, lease, self.now) };
                 node.drain.is_its_own = drains_itself;
                 if let Some(seat) = node.seat() {
-                    self.leases.inherit(seat, node.lease);
+                    self.leases.lock().inherit(seat, node.lease);
                     self.ledger.inherit(seat.session, node.member.spec.memory_bytes);
                     self.directory.open_session(seat);
                     self.sessions.insert(seat.session, id);
                 }
-                self.planner.set_member(&node.member);
+                self.planner.present().set_member(&node.member);
                 self.published.members.set(version, node.member.clone());
+                self.leases.set_member(&node.member, node.lease);
                 self.node_names.insert(node.member.spec.name.clone(), id);
                 self.nodes.insert(id, node);
             }
@@ -115,7 +119,7 @@ impl State {
             Key::Upload(owner, digest) => self.uploads.insert(owner, digest, decode(value)?),
             Key::LeaseBound(id) => self.ledger.inherit_bound(id, decode(value)?),
             Key::Tombstone(id) => _ = self.tombstones.insert(id, Tombstone::new(decode(value)?)),
-            Key::Lags => self.planner.inherit_lags(&decode::<Vec<_>>(value)?),
+            Key::Lags => self.planner.present().inherit_lags(&decode::<Vec<_>>(value)?),
             Key::Thread(key) => {
                 entries.entry(key.job).or_default().push((key.thread, decode(value)?));
             }
@@ -139,10 +143,10 @@ impl State {
             address: settings.address.clone(),
             cells: Cells::new(settings.cell_nodes),
             directory: Default::default(),
-            leases: Leases::new(settings.lease, last_ids.session, now),
+            leases: Arc::new(LeaseTable::new(Leases::new(settings.lease, last_ids.session, now))),
             ledger: Default::default(),
             memory: Default::default(),
-            planner: Planner::new(now, term << 32),
+            planner: PlannerSlot::new(Planner::new(now, term << 32)),
             last_ids,
             tenants: Default::default(),
             tokens: Default::default(),
@@ -166,7 +170,6 @@ impl State {
             newly_waiting: Default::default(),
             backlog: Default::default(),
             next_plan: now,
-            plans: 0,
             lags: Default::default(),
             stalls: Default::default(),
             setbacks: Default::default(),

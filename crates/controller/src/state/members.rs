@@ -100,8 +100,9 @@ impl State {
         let known = self.node_names.get(&spec.name).map(|id| &self.nodes[id]);
         let id = known.map_or(NodeId(self.last_ids.node.0 + 1), |node| node.member.id);
         let draining = known.is_some_and(|node| node.member.draining && !node.drain.is_its_own);
-        let lease = self.leases.lease();
-        let seat = match self.leases.join(id, self.now) {
+        let lease = self.leases.lock().lease();
+        let joined = self.leases.lock().join(id, self.now);
+        let seat = match joined {
             Ok(seat) => seat,
             Err(StillLive(seat)) => return self.join_again(seat, &spec, affiliation),
         };
@@ -142,7 +143,7 @@ impl State {
     /// The name has a live session. It may be this very process's, if the last reply was lost.
     fn join_again(&mut self, seat: Seat, spec: &NodeSpec, affiliation: &Affiliation) -> Reply {
         let node = &self.nodes[&seat.node];
-        if node.unheard && node.member.spec == *spec && self.leases.renew(seat, self.now) {
+        if node.unheard && node.member.spec == *spec && self.leases.lock().renew(seat, self.now) {
             return self.joined(seat, affiliation);
         }
         Reply::Busy(format!(
@@ -153,7 +154,7 @@ impl State {
     }
 
     pub fn leave(&mut self, sender: &str, seat: Seat) -> Reply {
-        if self.is_named(seat.node, sender) && self.leases.leave(seat) {
+        if self.is_named(seat.node, sender) && self.leases.lock().leave(seat) {
             self.end_session(seat, "it left");
         }
         Reply::Left
@@ -232,6 +233,7 @@ impl State {
             version,
             drains_itself: drain.is_its_own,
         };
+        self.leases.set_member(member, *lease);
         self.roster.update([member.clone()]);
         self.writes.put(Key::Node(id), &membership);
         self.batch.members.insert(id, (version, membership.member));

@@ -22,6 +22,7 @@ mod members;
 mod memory;
 mod moves;
 mod placement;
+mod planning;
 mod published;
 mod removal;
 mod repairs;
@@ -43,6 +44,7 @@ pub use published::Batch;
 pub use repairs::PendingRepair;
 pub use tenants::{Scope, TokenHash};
 
+use crate::lease_table::LeaseTable;
 use crate::records::{Key, LastIds, Tenant, Writes};
 use crate::store::Item;
 use jobs::JobState;
@@ -58,11 +60,9 @@ use tidewater_model::{JobId, NodeId, SessionId, TenantId};
 use tidewater_protocol::cells::Cells;
 use tidewater_protocol::directory::{Directory, Outcome};
 use tidewater_protocol::holders::Roster;
-use tidewater_protocol::leases::Leases;
 use tidewater_protocol::ledger::Ledger;
 use tidewater_protocol::lineage::{Lineage, Position};
 use tidewater_protocol::time::Majority;
-use tidewater_scheduler::Planner;
 
 const HOUSEKEEPING_EVERY: Duration = Duration::from_secs(600);
 /// A new leader saves the uptime this soon, and then ever less often, so that short terms add up too.
@@ -73,6 +73,7 @@ const CHECK_REACHABILITY_EVERY: Duration = Duration::from_millis(500);
 const COUNT_CLOCKS_EVERY: Duration = Duration::from_secs(1);
 
 /// What a controller was started with.
+#[derive(Clone)]
 pub struct Settings {
     /// As nodes and other controllers reach it.
     pub address: String,
@@ -100,10 +101,10 @@ pub struct State {
     address: String,
     cells: Cells,
     directory: Directory,
-    leases: Leases,
+    pub leases: Arc<LeaseTable>,
     ledger: Ledger,
     memory: memory::Memory,
-    planner: Planner,
+    planner: planning::PlannerSlot,
 
     last_ids: LastIds,
     tenants: BTreeMap<TenantId, Tenant>,
@@ -139,7 +140,6 @@ pub struct State {
     newly_waiting: BTreeSet<JobId>,
     backlog: backlog::Backlog,
     next_plan: Duration,
-    plans: u64,
     lags: lags::Lags,
     next_capacity_check: Duration,
     next_reachability_check: Duration,
@@ -167,7 +167,8 @@ impl State {
         if gap <= LONGEST_GAP_AWAKE {
             self.uptime += gap;
         }
-        for seat in self.leases.expire(self.now) {
+        let expired = self.leases.lock().expire(self.now);
+        for seat in expired {
             self.end_session(seat, "its lease ran out");
         }
         self.cells.forget_silent(self.now);
@@ -207,10 +208,10 @@ impl State {
         }
     }
 
-    /// Follows through on a decision: places what needs a node, plans, and notes whom to poke.
+    /// Follows through on a decision: places what needs a node, and notes whom to poke.
     pub fn settle(&mut self) {
         self.absorb_directory();
-        self.place_and_plan();
+        self.place_waiting_threads();
         self.absorb_directory();
         self.release_successes();
         for (tenant, bound) in self.ledger.take_changed_bounds() {
@@ -261,9 +262,9 @@ impl State {
             if self.directory.unplaced().contains(&key) {
                 self.newly_waiting.insert(key.job);
             }
-            match entry.as_ref().filter(|entry| !entry.exited) {
-                Some(entry) => self.planner.locate(key, entry.living_on()),
-                None => self.planner.end(key),
+            match entry.as_ref().filter(|entry| !entry.exited).map(|entry| entry.living_on()) {
+                Some(node) => self.planner.tell(move |planner| planner.locate(key, node)),
+                None => self.planner.tell(move |planner| planner.end(key)),
             }
             match entry {
                 Some(entry) => self.writes.put(Key::Thread(key), &entry),

@@ -100,7 +100,8 @@ impl State {
 
     fn pin_for_administrator(&mut self, pending: &PendingMove) {
         if pending.scope == Scope::Admin {
-            self.planner.pin(self.now, pending.job);
+            let (now, job) = (self.now, pending.job);
+            self.planner.tell(move |planner| planner.pin(now, job));
         }
     }
 
@@ -136,7 +137,8 @@ impl State {
     }
 
     fn is_being_moved(&self, tenant: TenantId) -> bool {
-        let mut orders = self.nodes.keys().flat_map(|&node| self.planner.orders(node));
+        let Some(planner) = self.planner.get() else { return true };
+        let mut orders = self.nodes.keys().flat_map(|&node| planner.orders(node));
         orders.any(|order| self.can_see(Scope::Tenant(tenant), order.job))
     }
 

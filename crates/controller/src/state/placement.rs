@@ -1,4 +1,4 @@
-//! Finds owners for threads that have none, and keeps the planner turning.
+//! Finds owners for threads that have none.
 //!
 //! Every heartbeat waits for the decision before it, so each decision places for only a short time.
 //! What is left goes to the [backlog](super::backlog).
@@ -18,21 +18,20 @@ use tidewater_scheduler::{Issued, Wait};
 const DECISIONS_KEPT: usize = 10_000;
 const OLD_DECISIONS_KEPT: usize = 1_000;
 const OLD_S: f64 = 600.0;
-/// One decision goes on placing jobs for this long, or for as long as its plan took.
+/// One decision goes on placing jobs for this long.
 const SLICE: Duration = Duration::from_millis(10);
 
 impl State {
-    pub(super) fn place_and_plan(&mut self) {
+    pub(super) fn place_waiting_threads(&mut self) {
+        if self.planner.get().is_none() {
+            return;
+        }
         self.place_new_jobs();
         if !self.backlog.may_work(self.now) {
             return;
         }
         let began = clock::now();
-        if self.now >= self.next_plan {
-            self.plan();
-        }
-        let planned = clock::now();
-        let deadline = planned + SLICE.max(planned - began);
+        let deadline = began + SLICE;
         while self.now >= self.gather_until
             && let Some(job) = self.backlog.pop()
         {
@@ -42,20 +41,6 @@ impl State {
             }
         }
         self.backlog.charge(self.now, clock::now() - began);
-    }
-
-    fn plan(&mut self) {
-        let plan = self.planner.plan(self.now);
-        (self.next_plan, self.plans) = (plan.next, self.plans + 1);
-        self.poke_to_heartbeat.extend(plan.poke);
-        plan.issued.into_iter().for_each(|issued| self.remember(issued));
-        // The plan may have made room.
-        self.backlog.refill(self.waiting_jobs());
-    }
-
-    /// How many plans have been made in this term.
-    pub fn plans(&self) -> u64 {
-        self.plans
     }
 
     /// Places the threads that this decision has left without a node, as far as there is time.
@@ -134,12 +119,12 @@ impl State {
             if unborn && first.thread.rank().is_some() {
                 // Ranks are placed all at once, so none of them has had a node.
                 let ranks = self.jobs[&job].submission.job.spec.ranks;
-                let shares = self.planner.place_ranks(self.now, job, ranks)?;
+                let shares = self.planner.present().place_ranks(self.now, job, ranks)?;
                 let nodes = shares.into_iter().flat_map(|(node, n)| (0..n).map(move |_| node));
                 nodes.zip(0..).for_each(|(node, rank)| self.give(key(ThreadId(rank)), node));
                 self.plan_soon();
             } else if let Some(parent) = parent.filter(|_| unborn) {
-                let node = self.planner.place_spawn(self.now, job, parent.node)?;
+                let node = self.planner.present().place_spawn(self.now, job, parent.node)?;
                 self.give(first, node);
             } else if let Some(bytes) = self.directory.unhoused_bytes(first) {
                 self.place_unhoused(first, bytes)?;
@@ -150,7 +135,7 @@ impl State {
                 if self.lacks_a_rank(job) && self.keep_repairing(first) {
                     return Err(Wait::Repair);
                 }
-                let node = self.planner.place_recovered(self.now, job, &holders)?;
+                let node = self.planner.present().place_recovered(self.now, job, &holders)?;
                 self.give(first, node);
                 self.plan_soon();
             }
@@ -163,7 +148,7 @@ impl State {
         if self.keep_repairing(key) {
             return Err(Wait::Repair);
         }
-        self.planner.place_unhoused(self.now, key, bytes).map(|node| self.give(key, node))
+        self.planner.present().place_unhoused(self.now, key, bytes).map(|node| self.give(key, node))
     }
 
     /// Places the run of threads from `first` that will start again from their birth. They are all
@@ -178,7 +163,10 @@ impl State {
         let keys = self.directory.unplaced().range(first..).copied().take_while(is_alike);
         let (keys, mut nodes) = (Vec::from_iter(keys), Vec::new());
         let outcome = keys.iter().try_for_each(|_| {
-            self.planner.place_recovered(self.now, first.job, &[]).map(|node| nodes.push(node))
+            self.planner
+                .present()
+                .place_recovered(self.now, first.job, &[])
+                .map(|node| nodes.push(node))
         });
         nodes.sort();
         if !nodes.is_empty() {
@@ -191,7 +179,8 @@ impl State {
     pub(super) fn give(&mut self, key: ThreadKey, node: NodeId) {
         let seat = self.nodes[&node].seat().expect("the planner chooses only nodes that are up");
         self.directory.place(key, seat);
-        self.planner.locate(key, self.directory.entry(key).and_then(Entry::living_on));
+        let node = self.directory.entry(key).and_then(Entry::living_on);
+        self.planner.tell(move |planner| planner.locate(key, node));
     }
 
     pub(super) fn remember(&mut self, Issued { from, tenant, order, reason }: Issued) {

@@ -25,15 +25,15 @@ impl State {
         let Round { id, address, members_version, heartbeats, returned } = round;
         // A leader still serves as steward to those that have yet to be sent elsewhere.
         if address != self.address {
-            self.cells.trust_until(&address, self.now + self.leases.lease() / 3);
+            self.cells.trust_until(&address, self.now + self.leases.lock().lease() / 3);
         }
-        returned.into_iter().for_each(|seat| self.leases.take_back(seat, id));
+        returned.into_iter().for_each(|seat| self.leases.lock().take_back(seat, id));
         let warrants = heartbeats.into_iter().map(|(sender, heartbeat)| {
             if !self.is_from_its_seat(&sender, &heartbeat) || self.is_expelled(heartbeat.seat.node)
             {
                 return None;
             }
-            let lease = self.leases.warrant(heartbeat.seat, id, self.now)?;
+            let lease = self.leases.lock().warrant(heartbeat.seat, id, self.now)?;
             Some((lease, self.advise(heartbeat, Route::Steward(address.clone()))))
         });
         let warrants = warrants.collect();

@@ -20,6 +20,9 @@ impl State {
         if !self.nodes[&node].member.draining {
             return BTreeSet::new();
         }
+        let Some(planner) = self.planner.get() else {
+            return self.nodes[&node].drain.shut_out.clone();
+        };
         let is_shut_out = |load: &&JobLoad| {
             let Some(job) = self.jobs.get(&load.job) else { return false };
             let could_run_it = |other: &&Node| {
@@ -30,14 +33,14 @@ impl State {
                         <= spec.memory_bytes
             };
             let takes_it = |other: &Node| {
-                self.planner.can_map_another(load.job, other.member.id)
+                planner.can_map_another(load.job, other.member.id)
                     && !other.report.jobs.iter().any(|it| it.job == load.job && it.has_refused)
             };
             let mut others = self.nodes.values().filter(could_run_it).peekable();
             others.peek().is_some() && !others.any(takes_it)
         };
         // Threads that have nowhere to go from a node which is stopping would lose their work.
-        let orders = self.nodes[&node].drain.is_stopping.then(|| self.planner.orders(node));
+        let orders = self.nodes[&node].drain.is_stopping.then(|| planner.orders(node));
         let is_stranded =
             |job| orders.as_ref().is_some_and(|all| all.iter().all(|it| it.job != job));
         loads

@@ -79,7 +79,9 @@ impl State {
         });
         let jobs = reported.keys().copied().collect();
         self.stalls = Stalls { jobs, quiet, forsaken, next_check: self.now + CHECK_EVERY };
-        reported.keys().for_each(|&job| self.planner.note_standstill(self.now, job));
+        for (&job, now) in reported.keys().zip(std::iter::repeat(self.now)) {
+            self.planner.tell(move |planner| planner.note_standstill(now, job));
+        }
         reported.retain(|_, nodes| nodes.values().all(|stall| stall.lasted >= HOPELESS_AFTER));
         self.fail_a_job_past_its_quota(&reported);
     }

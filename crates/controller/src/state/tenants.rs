@@ -100,7 +100,7 @@ impl State {
         self.tenants.remove(&id);
         self.tokens.retain(|_, tenant| *tenant != id);
         self.ledger.remove_tenant(id);
-        self.planner.remove_tenant(id);
+        self.planner.tell(move |planner| planner.remove_tenant(id));
         self.writes.delete(Key::Tenant(id));
         self.writes.delete(Key::LeaseBound(id));
         Ok(())
@@ -144,7 +144,7 @@ impl State {
     pub(super) fn install_tenant(&mut self, id: TenantId, tenant: Tenant) {
         self.ledger.set_tenant(id, &tenant.name, tenant.quota());
         let weight = if planted(Bug::IgnoreWeights) { 1.0 } else { tenant.weight };
-        self.planner.set_tenant(id, weight);
+        self.planner.tell(move |planner| planner.set_tenant(id, weight));
         self.tokens.retain(|_, tenant| *tenant != id);
         self.tokens.extend(tenant.tokens.iter().map(|&token| (token, id)));
         self.tenants.insert(id, tenant);

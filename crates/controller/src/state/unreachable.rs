@@ -56,7 +56,8 @@ impl State {
     pub(super) fn show_member_to_planner(&mut self, id: NodeId) {
         let Some(node) = self.nodes.get(&id) else { return };
         let draining = node.member.draining || self.shunned.contains_key(&id);
-        self.planner.set_member(&Member { draining, ..node.member.clone() });
+        let member = Member { draining, ..node.member.clone() };
+        self.planner.tell(move |planner| planner.set_member(&member));
         self.plan_soon();
     }
 
@@ -71,9 +72,11 @@ impl State {
         let Some(id) = last_resort.filter(|_| !self.has_a_sound_host(job)) else {
             return self.place_job(job);
         };
-        self.planner.set_member(&self.nodes[&id].member);
+        self.planner.present().set_member(&self.nodes[&id].member);
         let outcome = self.place_job(job);
-        self.planner.set_member(&Member { draining: true, ..self.nodes[&id].member.clone() });
+        self.planner
+            .present()
+            .set_member(&Member { draining: true, ..self.nodes[&id].member.clone() });
         if outcome.is_ok() {
             self.note_newcomers(id);
         }

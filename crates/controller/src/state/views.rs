@@ -93,7 +93,12 @@ impl State {
     }
 
     pub fn shares(&self, scope: Scope) -> Vec<ShareInfo> {
-        let visible = self.planner.shares().into_iter().filter(|share| scope.covers(share.tenant));
+        let visible = self
+            .planner
+            .get()
+            .into_iter()
+            .flat_map(|planner| planner.shares())
+            .filter(|share| scope.covers(share.tenant));
         let shares = visible.map(|share| ShareInfo {
             tenant: self.tenant_name(share.tenant),
             weight: share.weight,

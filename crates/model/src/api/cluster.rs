@@ -24,10 +24,10 @@ pub struct ClusterInfo {
 pub struct Effort {
     /// It decides one thing at a time, so this can grow no faster than the clock.
     pub deciding_s: f64,
-    /// Every heartbeat waited for this one.
+    /// Every other decision waited for this one.
     pub longest_decision_s: f64,
     pub plans: u64,
-    /// The time of the decisions that included a plan.
+    /// Plans are made beside the decisions, so this is no part of `deciding_s`.
     pub planning_s: f64,
     /// Writes to the catalog, and the records in them.
     pub commits: u64,

@@ -165,13 +165,13 @@ impl Session {
             self.roster.update(advice.members);
             self.check_holders();
         }
-        self.on_cpu_advice(advice.cpu);
+        advice.cpu.into_iter().for_each(|cpu| self.on_cpu_advice(cpu));
         for job in advice.ended {
             self.end_job(job);
         }
         advice.jobs.into_iter().for_each(|job| self.on_job_advice(job));
         self.reclaim(&advice.memory.reclaim);
-        self.on_orders(advice.transfers.orders);
+        advice.transfers.into_iter().for_each(|transfers| self.on_orders(transfers.orders));
     }
 
     fn on_job_advice(&mut self, advice: JobAdvice) {
@@ -192,7 +192,8 @@ impl Session {
             retreat,
         } = advice;
         let Some(hosted) = self.jobs.get_mut(&job) else { return };
-        (hosted.weight, hosted.most_bytes, hosted.retreat) = (weight, most_bytes, retreat);
+        (hosted.weight, hosted.most_bytes) = (weight, most_bytes);
+        retreat.into_iter().for_each(|retreat| hosted.retreat = retreat);
         (hosted.has_quota, hosted.is_set_back) = (has_quota, is_set_back);
         hosted.can_never_fit = can_never_fit;
         if !std::mem::replace(&mut hosted.is_advised, true) {

@@ -1,8 +1,10 @@
 //! Answers nodes and other controllers. What cannot be decoded is dropped.
 //!
-//! Decisions are made here, in the order that requests arrive, and only the waiting is spawned.
+//! Decisions are made in the order of their [`queues`], and only the waiting is spawned.
 //!
 //! Invariant: a node speaks only for the name in its certificate.
+
+mod queues;
 
 use crate::controller::Controller;
 use crate::error::{Error, Result};
@@ -10,19 +12,22 @@ use crate::leader::Leader;
 use crate::peers;
 use crate::state::State;
 use futures::future::join_all;
+use queues::Queues;
 use serde::Serialize;
 use std::sync::Arc;
 use tidewater_protocol::lineage::{Affiliation, Position};
 use tidewater_protocol::wire::cell::{Question, Sender};
-use tidewater_protocol::wire::control::{Heartbeat, Reply, Request};
+use tidewater_protocol::wire::control::{Reply, Request};
 use tidewater_transport::{Inbound, Incoming, Responder, Role, decode};
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Past this many unanswered calls, nodes are told that the controller is busy.
 const MOST_WAITING_CALLS: usize = 16_384;
 
-pub async fn serve(controller: Arc<Controller>, mut incoming: Incoming) {
-    let waiting = Arc::new(Semaphore::new(MOST_WAITING_CALLS));
+pub async fn serve(controller: Arc<Controller>, mut incoming: Incoming, deciders: Handle) {
+    let (waiting, queues) =
+        (Arc::new(Semaphore::new(MOST_WAITING_CALLS)), Queues::start(&deciders));
     while let Some(inbound) = incoming.recv().await {
         let (peer, bytes, responder) = match inbound {
             Inbound::Call { peer, bytes, responder } => (peer, bytes, responder),
@@ -36,9 +41,11 @@ pub async fn serve(controller: Arc<Controller>, mut incoming: Incoming) {
         let call = Call { controller: controller.clone(), responder, permit };
         match peer.role {
             Role::Node => {
-                _ = decode(&bytes).map(|request| call.answer(peer.name.to_string(), request))
+                _ = decode(&bytes).map(|request| queues.take(call, peer.name.to_string(), request))
             }
-            Role::Controller => _ = decode(&bytes).map(|request| call.answer_peer(request)),
+            Role::Controller => {
+                _ = decode(&bytes).map(|request| queues.take_from_peer(call, request))
+            }
         }
     }
 }
@@ -51,33 +58,22 @@ struct Call {
 
 impl Call {
     fn answer(self, sender: Sender, request: Request) {
-        match &request {
-            Request::Join(spec, _) if spec.name != sender => {
-                let why = format!("the certificate of {sender} cannot join as {}", spec.name);
-                return self.responder.reply(&Reply::Busy(why));
-            }
-            Request::Heartbeat(_) | Request::Join(..) => self.controller.callers.hear(&sender),
-            _ => {}
+        if let Request::Join(spec, _) = &request
+            && spec.name != sender
+        {
+            let why = format!("the certificate of {sender} cannot join as {}", spec.name);
+            return self.responder.reply(&Reply::Busy(why));
         }
         match (request, self.controller.leader()) {
             (
-                Request::Heartbeat(Heartbeat { seen, .. })
-                | Request::Join(_, Affiliation { seen: Some(seen), .. })
+                Request::Join(_, Affiliation { seen: Some(seen), .. })
                 | Request::Leave(seen, _)
                 | Request::Drain(seen, _),
                 Ok(leader),
             ) if !leader.lineage.includes(seen) => {
-                let (cluster, others) = (leader.lineage.cluster(), leader.store.others().count());
-                self.responder.reply(&Reply::Stranger { cluster, controllers: others + 1 });
+                self.responder.reply(&as_a_stranger(&leader));
             }
-            // The term was valid after the request was sent, so a lease that runs from then is
-            // one that the next leader will wait out.
-            (Request::Heartbeat(heartbeat), Ok(leader)) => {
-                match leader.decide_at_once(|state| state.heartbeat(&sender, heartbeat)) {
-                    Some(advice) => self.responder.reply(&Reply::Heartbeat(advice)),
-                    None => self.decide(leader, |_| Reply::Expired),
-                }
-            }
+            (Request::Heartbeat(_), _) => unreachable!("its queue answers it"),
             (Request::StewardHeartbeat(heartbeat), _) => {
                 self.controller.steward.heartbeat(sender, heartbeat, self.responder);
             }
@@ -203,6 +199,13 @@ fn answer_all(
             }
         });
         Ok(join_all(replies).await)
+    }
+}
+
+fn as_a_stranger(leader: &Leader) -> Reply {
+    Reply::Stranger {
+        cluster: leader.lineage.cluster(),
+        controllers: leader.store.others().count() + 1,
     }
 }
 
