@@ -15,7 +15,7 @@ use super::home::{Home, narrow_layout};
 use super::survey::{Site, Standing, Survey};
 use crate::parameters::{DEAD_BAND, HORIZON_S, TOLERANCE, ratio};
 use crate::{Claim, MaxMin};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use tidewater_model::NodeId;
 
@@ -76,8 +76,13 @@ impl Retreat {
         if !survey.jobs.iter().any(|job| job.tenant == tenant && job.is_spread) {
             return;
         }
-        for (at, site) in survey.sites.iter().enumerate() {
-            let mut later = survey.sites[at..].iter().chain(&survey.sites[..at]);
+        // Stepping over as many nodes as the largest rack has leads to another rack, and to a different node for each.
+        let mut sites = Vec::from_iter(&survey.sites);
+        sites.sort_by_key(|site| site.rack);
+        let step = sites.chunk_by(|a, b| a.rack == b.rack).map(<[_]>::len).max().unwrap_or(0);
+        for (at, site) in sites.iter().enumerate() {
+            let (before, after) = sites.split_at((at + step) % sites.len());
+            let mut later = after.iter().chain(before);
             let next = later.find(|it| it.machine != site.machine && !it.is_closed());
             self.map.extend(next.map(|next| (site.id, vec![(next.id, 1.0)])));
         }
@@ -114,46 +119,32 @@ impl Retreat {
         }
     }
 
-    /// Keeps to each source's rack, if every rack has about its part of the destinations.
-    fn aim(&mut self, sources: &[(&Site, f64)], destinations: &[(&Site, f64)]) {
-        let mut racks: BTreeMap<u32, f64> = BTreeMap::new();
-        let all_parts: f64 = destinations.iter().map(|it| it.1).sum();
-        for (site, part) in destinations {
-            *racks.entry(site.rack).or_default() += (1.0 + DEAD_BAND) * part / all_parts;
-        }
-        for (site, _) in sources {
-            *racks.entry(site.rack).or_default() -= 1.0 / sources.len() as f64;
-        }
-        let is_local = racks.values().all(|&room| room >= 0.0);
-        let group = |site: &Site| is_local.then_some(site.rack);
-        for rack in BTreeSet::from_iter(sources.iter().map(|it| group(it.0))) {
-            let within = |sites: &[(&Site, f64)]| {
-                let sites = sites.iter().filter(|it| group(it.0) == rack);
-                Vec::from_iter(sites.map(|&(site, part)| (site.id, part)))
-            };
-            self.deal(&within(sources), &within(destinations));
-        }
-    }
-
     /// Lays the destinations end to end by their parts, and gives each source evenly spaced points on that line.
-    fn deal(&mut self, sources: &[(NodeId, f64)], destinations: &[(NodeId, f64)]) {
-        let ends = Vec::from_iter(destinations.iter().scan(0.0, |sum, it| {
-            *sum += it.1;
-            Some(*sum)
-        }));
-        let Some(&length) = ends.last() else { return };
+    /// Those in its own rack are left out if there are others, since they could not hold its second copies.
+    fn aim(&mut self, sources: &[(&Site, f64)], destinations: &[(&Site, f64)]) {
+        let line_for = |rack: u32| {
+            let has_others = destinations.iter().any(|it| it.0.rack != rack);
+            let open = destinations.iter().filter(|it| it.0.rack != rack || !has_others);
+            Vec::from_iter(open.scan(0.0, |end, (site, part)| {
+                *end += part;
+                Some((site.id, *end))
+            }))
+        };
+        let mut lines = BTreeMap::new();
         for (nth, &(source, _)) in sources.iter().enumerate() {
+            let line = lines.entry(source.rack).or_insert_with(|| line_for(source.rack));
+            let Some(&(_, length)) = line.last() else { return };
             let mut parts: Vec<(NodeId, f64)> = Vec::new();
             // A node's largest thread goes to the first that is named, so that must differ.
             for stretch in (nth..nth + FAN_OUT).map(|it| (it % FAN_OUT) as f64) {
                 let point = (stretch + (nth as f64 + 0.5) / sources.len() as f64) / FAN_OUT as f64;
-                let to = destinations[ends.partition_point(|&end| end < point * length)].0;
+                let to = line[line.partition_point(|&(_, end)| end < point * length)].0;
                 match parts.iter_mut().find(|it| it.0 == to) {
                     Some((_, part)) => *part += 1.0 / FAN_OUT as f64,
                     None => parts.push((to, 1.0 / FAN_OUT as f64)),
                 }
             }
-            self.map.insert(source, parts);
+            self.map.insert(source.id, parts);
         }
     }
 }
