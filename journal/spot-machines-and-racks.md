@@ -21,3 +21,25 @@ Owners, the leader's repairs and the end of a drain all use that one test, so a 
 | How is a whole cluster's stop told from a wave of notices? | No node is staying, or no controller answers. | A lapsed lease also comes of a slow failover. |
 
 A fleet in which every node gets notice at once looks like a stop, and nothing is saved.
+
+## What racks cost a warm handover
+
+A borrower used to retreat within its racks, to spare the uplinks, and its second copies lay there. Now they may not. These are **modelled**, with uplinks at 3:1 (`--model hardware/racks.toml`),
+on `spike-cores` with its load multiplied, and seeds 1 to 3. Each cell has the seconds until the borrower was packed, and the GiB that the handover sent.
+
+| | 3 racks of 4 | 6 racks of 8 | `fleet-600`, one seed |
+|---|---|---|---|
+| Before: both copies may share a rack | 3.7 to 7.3 s, 1.1 to 1.5 | 3.9 to 6.4 s, 4.9 to 5.7 | 4.8 s, 210 |
+| Copies span racks, and the retreat stays within one | 3.1 to 6.6 s, 1.0 to 1.4 | 16.6 to 17.4 s, 22 to 23 | 5.8 s, 215 |
+| **Copies span racks, and the retreat follows them** | 3.3 to 3.7 s, 1.0 to 1.1 | 6.3 to 10.0 s, 5.5 to 5.8 | 5.8 s, 204 |
+
+Aiming the retreat at other racks keeps the moves warm, but the rewritten tenth then crosses the uplinks. In `fleet-600` the handover is nearly all cold either way. At a fifth of its size the new aim sent more, 34 GiB against 24, in about the same time.
+
+A third, evictable copy within the rack could at best bring back the first row: about 3 s in the middle column, and nothing in the first. It would double what every checkpoint sends, and add half to the disks. It was not built.
+
+## `spike-spot-half`
+
+In one run on a crowded machine, all 190 answers were right. The two nodes used 5.2 s of their notice, and no thread was restored for it. The rack's threads were back 3.6 s after its loss.
+
+**P4 was missed,** with a `net_error` of 0.245. That was a small tenant whose one-second job was on the rack, and waited out the lease. It never wants more than it gets, so it cannot be repaid.
+The two large tenants were 0.14 and 0.17 short, since the runtime's overhead was 0.13 over the cycle, and a quarter of the CPUs were not served while copies were being made again.
