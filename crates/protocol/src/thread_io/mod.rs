@@ -191,6 +191,10 @@ pub struct Effects {
 }
 
 impl Effects {
+    pub fn is_empty(&self) -> bool {
+        self.packets.is_empty() && self.events.is_empty() && self.notes.is_empty()
+    }
+
     fn is_rationed(&self) -> bool {
         self.buffered_bytes >= limits::WORKER_BUFFER_BYTES
     }

@@ -237,12 +237,18 @@ impl Runner {
             }
             let thread = seat.thread().expect("it was ready");
             thread.run(self.station);
+            while thread.answer_clock(&mut self.courier.fx) {
+                thread.run(self.station);
+            }
             has_run = true;
             let time = {
                 let before = mem::replace(&mut now, lease_clock());
                 now - before
             };
             thread.add_cpu_time(time);
+            if !(thread.is_alive() && self.courier.fx.is_empty()) {
+                self.courier.dispatch(slot, seat);
+            }
             // Any more than a tick was time for which the kernel had taken the core away.
             seat.turn.used += time.min(TICK);
             self.world.page.thread_times.add(slot.id, &mut seat.stopwatch, time.min(TICK));

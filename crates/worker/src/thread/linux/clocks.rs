@@ -11,7 +11,7 @@
 use super::fibres::Awaited;
 use super::{Process, TICKS_PER_SECOND, fail};
 use crate::cpu::Reg;
-use crate::thread::{Outcome, Stop, Thread, ready};
+use crate::thread::{Next, Outcome, Standing, State, Stop, Thread, ready};
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;
 use std::time::Duration;
@@ -57,6 +57,18 @@ impl Thread {
     pub(in crate::thread) fn sleep_left(&self) -> Option<Duration> {
         let at_ns = self.state.process.clocks.wake_at_ns?;
         Some(Duration::from_nanos(at_ns.saturating_sub(self.peek_ns())))
+    }
+
+    /// Answers a plain reading of the clock. Returns whether the thread may run on before its runner has looked around.
+    #[inline]
+    pub fn answer_clock(&mut self, fx: &mut Effects) -> bool {
+        let State { registers, next, process, .. } = &self.state;
+        matches!(next, Next::Syscall)
+            && registers[Reg::Rax] == Sysno::clock_gettime as u64
+            && matches!(registers[Reg::Rdi] as i32, libc::CLOCK_REALTIME | libc::CLOCK_MONOTONIC)
+            && !process.fibres.are_several()
+            && self.advance(fx) == Standing::Ready
+            && fx.is_empty()
     }
 
     pub(super) fn clock_gettime(&mut self, clock: i32, into: u64, fx: &mut Effects) -> Outcome {
