@@ -6,7 +6,7 @@
 
 use super::id_set::IdSet;
 use super::incoming::{Answer, Incoming};
-use super::limits::{ACK_DELAY, Backoff, INBOX_BYTES};
+use super::limits::{Backoff, INBOX_BYTES};
 use super::luggage::Body;
 use super::post::{Diverged, Key, Post};
 use super::promises::{Promise, Promises};
@@ -276,7 +276,8 @@ impl Inbox {
                 if !std::mem::replace(&mut stream.listed, true) {
                     self.owed.push(key);
                 }
-                self.ack_at.get_or_insert(post.now + ACK_DELAY);
+                let at = post.now + stream.ack_delay();
+                self.ack_at = Some(self.ack_at.map_or(at, |earlier| earlier.min(at)));
             }
             answer @ (Answer::Now | Answer::Resend) => {
                 let resend = matches!(answer, Answer::Resend);

@@ -4,8 +4,8 @@
 //! rollback. A checkpoint holds the unread ones too, so it covers all that were `received`.
 
 use super::limits::{
-    ACK_EVERY_BYTES, Backoff, FIRST_WINDOW_BYTES, FRAGMENT_BYTES, FRAGMENT_OVERHEAD_BYTES,
-    INBOX_STREAM_BYTES, WINDOW_BYTES,
+    ACK_DELAY, ACK_EVERY_BYTES, Backoff, FIRST_WINDOW_BYTES, FRAGMENT_BYTES,
+    FRAGMENT_OVERHEAD_BYTES, INBOX_STREAM_BYTES, TRICKLE_ACK_DELAY, WINDOW_BYTES, is_trickle,
 };
 use super::luggage::Body;
 use super::post::{Diverged, Key, cost};
@@ -222,6 +222,10 @@ impl Incoming {
         self.queue(body, head.rest, arrival);
         let room = self.told_room.unwrap_or(FIRST_WINDOW_BYTES);
         Ok(if self.used_room >= room.min(ACK_EVERY_BYTES) { Answer::Now } else { Answer::Later })
+    }
+
+    pub fn ack_delay(&self) -> Duration {
+        if is_trickle(self.received, self.used_room) { TRICKLE_ACK_DELAY } else { ACK_DELAY }
     }
 
     /// Describes the stream to its sender. `free_bytes` is what the whole inbox has left.

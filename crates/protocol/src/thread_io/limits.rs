@@ -26,6 +26,13 @@ pub const WINDOW_BYTES: u64 = 2 * MIB;
 /// A receiver acknowledges at once after this much, and otherwise waits for a packet to ride on.
 pub const ACK_EVERY_BYTES: u64 = 256 * KIB;
 pub const ACK_DELAY: Duration = Duration::from_millis(10);
+pub const TRICKLE_ACK_DELAY: Duration = Duration::from_millis(80);
+
+/// Whether a stream has lasted, and has little that awaits an ack. An ack for each of its messages would
+/// more than double the wake-ups, and a loss shows as a gap when the next comes.
+pub fn is_trickle(fragments: u64, unacked_bytes: u64) -> bool {
+    fragments > 16 && unacked_bytes <= 16 * KIB
+}
 
 /// Past either, a receiver admits only a message that its thread has waited for. Promised mail
 /// that it has waited for may pass the second.
@@ -118,6 +125,8 @@ pub struct Backoff {
 impl Backoff {
     /// A sender that expects an answer.
     pub const UNANSWERED: Self = Self { first_ms: 50, longest_ms: 1_600 };
+    /// The same on a [trickle](is_trickle).
+    pub const TRICKLE: Self = Self { first_ms: 150, ..Self::UNANSWERED };
     /// A sender whose receiver will speak when it has news, unless that packet is lost.
     pub const PATIENT: Self = Self { first_ms: 500, longest_ms: 8_000 };
     /// A receiver that waits on a sender which may have ended.

@@ -10,7 +10,7 @@
 
 use super::limits::{
     BACKLOG_STREAM_BYTES, Backoff, FIRST_WINDOW_BYTES, FRAGMENT_BYTES, INBOX_STREAM_BYTES,
-    LISTENING_PATIENCE,
+    LISTENING_PATIENCE, is_trickle,
 };
 use super::luggage::Body;
 use super::post::{Diverged, Key, Post, cost};
@@ -290,8 +290,13 @@ impl Outgoing {
         let may_have_rolled_back = round < standing.round && self.saved < self.released;
         let unreceived = self.acked < self.released;
         let blocked = self.ask.is_some_and(|ask| ask.haste == Haste::Now);
-        if may_have_rolled_back || blocked || (unreceived && self.room() > 0) {
+        if may_have_rolled_back || blocked {
             Some(Backoff::UNANSWERED)
+        } else if unreceived && self.room() > 0 {
+            let is_calm = self.acked > 0
+                && self.tries == 0
+                && is_trickle(self.released, self.backlog_bytes());
+            Some(if is_calm { Backoff::TRICKLE } else { Backoff::UNANSWERED })
         } else {
             let is_leaving = standing.finished && self.owes_farewell(key);
             (unreceived || self.ask.is_some() || is_leaving).then_some(Backoff::PATIENT)

@@ -524,3 +524,13 @@ fn what_a_parent_has_shown_of_its_inline_children_is_never_taken_back() {
     });
     assert!(inlined_in_storms.into_inner() > 1000);
 }
+
+#[test]
+fn a_trickle_of_messages_shares_its_acks() {
+    let timeout = Some(Duration::from_millis(20));
+    let nap = Call::Fail { from: ThreadId(1), timeout, error: MailError::TimedOut };
+    let programs =
+        [Program::of(times(1000, &[send(1, 8), nap])), Program::of(times(1000, &[receive(0)]))];
+    let packets = finished(0, CALM, &programs).counts.packets;
+    assert!(packets < 1400, "{packets}");
+}
