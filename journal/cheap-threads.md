@@ -27,3 +27,21 @@ Dynamically linked programs gain nothing, and nor do those with over 1 MiB of da
 ## The clock
 
 A system call raises a signal, so a reading took 2.27 µs. With a vDSO that calls the gate it takes 0.40. The vDSO has no name, so that no library tries to open it.
+The runner's round after each call was half of the rest, so plain readings now skip it. In a later and more crowded run, the best of three were 3.87 µs for 7a560f1, 0.76 with the vDSO, and 0.24 with both.
+
+## The runtime's own CPU
+
+`perf` on a quarter of `spike` with threads of half the size, whose `overhead` was 0.131:
+
+| part | of the overhead | what |
+|---|---|---|
+| the nodes' blocking threads | 38% | checkpoints, and the syncs of logs |
+| the workers' control threads | 31% | nearly half is the bystander's messages |
+| the nodes' session threads | 21% | wake-ups; no function of ours has 2% of it |
+| pacing and moves | 10% | |
+
+A wake-up costs about 45 µs here, so their number is what counts. A message on a stream of 50 a second woke control threads 3.9 times: for itself, for its ack's timer, for the ack, and for stale timers.
+A stream that has lasted and has little outstanding now waits 80 ms for its ack, and not 10. That leaves 2.8 wake-ups, and 125 to 138 µs of control threads for each message, from 177 to 196.
+The price is that the last message of such a stream, if it is lost and its receiver has not moved, is sent again after 150 ms, and not 50.
+
+Not tried: letting the first runner sleep on the links itself, which would save one more wake-up for each message.
