@@ -26,7 +26,7 @@ with Cluster(nodes=3, cpus=1) as cluster:
 lines = [line.split() for line in out.splitlines()]
 counts = {rank: int(rest[0]) for kind, rank, *rest in lines if kind == "count"}
 if status != 0 or len(counts) != 2:
-    verdict(False, f"status {status}: {err}")
+    verdict(False, f"the job ended as {cluster.call('wait', job)}: {err}")
 for me, count in counts.items():
     sums = [rest for kind, rank, *rest in lines if (kind, rank) == ("sum", me)]
     printed = [int(rest[0]) for kind, rank, *rest in lines if (kind, rank) == ("child", me)]

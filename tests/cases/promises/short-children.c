@@ -26,11 +26,12 @@ static int64_t child(void *argument, size_t len) {
 
 int main(int argc, char **argv) {
     tw_main();
+    char why[256];
     int64_t sum = 0, shown = 0, count = 0;
     for (int64_t end = now_us() + atol(argv[1]) * 1000000; now_us() < end; count += 2) {
         tw_thread ids[2];
         for (int64_t nth = count; nth < count + 2; nth++)
-            if (tw_spawn(child, &nth, sizeof nth, &ids[nth % 2])) return 2;
+            if (tw_spawn(child, &nth, sizeof nth, &ids[nth % 2])) return tw_refusal(why, sizeof why), fprintf(stderr, "child %ld: %s\n", nth, why), 2;
         for (int64_t nth = count, answer, result; nth < count + 2; nth++) {
             tw_thread id = ids[nth % 2];
             if (tw_recv_from(id, &answer, sizeof answer, NULL)) return 3;

@@ -530,7 +530,7 @@ fn a_trickle_of_messages_shares_its_acks() {
     let timeout = Some(Duration::from_millis(20));
     let nap = Call::Fail { from: ThreadId(1), timeout, error: MailError::TimedOut };
     let programs =
-        [Program::of(times(1000, &[send(1, 8), nap])), Program::of(times(1000, &[receive(0)]))];
+        [Program::of(times(1000, &[nap, send(1, 8)])), Program::of(times(1000, &[receive(0)]))];
     let packets = finished(0, CALM, &programs).counts.packets;
     assert!(packets < 1400, "{packets}");
 }
