@@ -74,4 +74,6 @@ The case's program had lacked `tw_main`, so each child ran `main` and spawned th
 - A parent that had moved sent an ack to a child that had ended inline. Its node would remember that there is no such thread, though a crash could still make one. The parent's record now lists those children.
 - Of two inline children, the first ended and the second was thrown away. The second took the first's ordinal once its own spawn was in the safe log, but the first's end was not. After a crash the first counted as recorded. It showed in seed 590, and 4,000 pass now.
 
+**What real faults found.** Under a quota with nothing to spare, one run in eight had a spawn refused. By reading, another parent had taken a loan while the recall ran, or just after. Now every loan holds up a recall, and one that is newer starts another.
+
 **What is left.** A child that prints, spawns, talks to a third thread or waits for an answer takes the ordinary way, and so do batches of more than 32, and those that other nodes would finish sooner.

@@ -21,12 +21,13 @@ with Cluster(nodes=3, cpus=1) as cluster:
             time.sleep(0.7)
             cluster.kill(node)
             cluster.start(node)
-    status, out, err = cluster.call("logs", "-f", job, limit=120)
+    status = cluster.call("wait", job, limit=120)[0]
+    _, out, err = cluster.call("logs", job)
 
 lines = [line.split() for line in out.splitlines()]
 counts = {rank: int(rest[0]) for kind, rank, *rest in lines if kind == "count"}
 if status != 0 or len(counts) != 2:
-    verdict(False, f"the job ended as {cluster.call('wait', job)}: {err}")
+    verdict(False, f"status {status}: {err}")
 for me, count in counts.items():
     sums = [rest for kind, rank, *rest in lines if (kind, rank) == ("sum", me)]
     printed = [int(rest[0]) for kind, rank, *rest in lines if (kind, rank) == ("child", me)]

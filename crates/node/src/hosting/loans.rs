@@ -5,6 +5,7 @@
 
 use crate::session::Session;
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 use tidewater_model::{Amount, TenantId, ThreadId, ThreadKey};
 use tidewater_protocol::wire::worker::{Command, Loan, LoanSize};
 
@@ -12,13 +13,15 @@ use tidewater_protocol::wire::worker::{Command, Loan, LoanSize};
 const LEAST_HEAP_BYTES: u64 = 1 << 20;
 /// Half of a session's.
 const MOST_LENT_IDS: u64 = 1 << 35;
+/// Other tenants may be waiting for a recall, so a worker cannot put it off for longer.
+const RECALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub type Loans = BTreeMap<ThreadKey, Lent>;
 
 pub struct Lent {
     pub quota: Amount,
     memory_bytes: u64,
-    is_recalled: bool,
+    recalled_at: Option<Instant>,
 }
 
 impl Session {
@@ -30,7 +33,10 @@ impl Session {
     pub fn may_lend(&mut self, key: ThreadKey, price: Amount) -> bool {
         let tenant = |key: &ThreadKey| self.jobs[&key.job].job.tenant;
         !self.loans.contains_key(&key)
-            && self.recalled_loans().all(|(other, _)| tenant(other) != tenant(&key))
+            && self
+                .loans
+                .iter()
+                .all(|(other, it)| it.recalled_at.is_none() || tenant(other) != tenant(&key))
             && self.quota.children < MOST_LENT_IDS
             && price.bytes <= self.free_bytes() / 2
             && self.is_within_overdraft(key.job, price.bytes)
@@ -40,7 +46,7 @@ impl Session {
     pub fn grant_loan(&mut self, key: ThreadKey, size: LoanSize) {
         let quota = self.price_of_loan(key, size);
         self.purse(key).spend(key.job, quota);
-        self.loans.insert(key, Lent { quota, memory_bytes: quota.bytes, is_recalled: false });
+        self.loans.insert(key, Lent { quota, memory_bytes: quota.bytes, recalled_at: None });
         self.quota.charged_bytes += quota.bytes;
         self.hosted(key.job).charged_bytes += quota.bytes;
         let numbers = self.take_child_numbers(size.ids);
@@ -65,31 +71,29 @@ impl Session {
     }
 
     pub fn end_loan(&mut self, key: ThreadKey, is_returned: bool) {
-        let Some(Lent { quota, memory_bytes, is_recalled }) = self.loans.remove(&key) else {
+        let Some(Lent { quota, memory_bytes, recalled_at }) = self.loans.remove(&key) else {
             return;
         };
         self.quota.charged_bytes -= memory_bytes;
         self.hosted(key.job).charged_bytes -= memory_bytes;
-        if is_recalled {
-            self.sync.request();
-        }
-        if is_returned && !is_recalled {
+        self.sync.request();
+        if is_returned && recalled_at.is_none() {
             self.purse(key).refund(key.job, quota)
         } else {
             self.purse(key).hand_over(key.job, quota)
         }
     }
 
+    /// Each heartbeat repeats a recall until it is answered.
     pub fn recall_loans(&mut self, tenant: TenantId) {
-        for key in Vec::from_iter(self.loans.keys().copied()) {
-            if self.jobs[&key.job].job.tenant == tenant {
-                self.loans.entry(key).and_modify(|lent| lent.is_recalled = true);
+        let borrowers = self.loans.keys().filter(|key| self.jobs[&key.job].job.tenant == tenant);
+        for key in Vec::from_iter(borrowers.copied()) {
+            let lent = self.loans.get_mut(&key).expect("it was just listed");
+            if lent.recalled_at.get_or_insert_with(Instant::now).elapsed() < RECALL_TIMEOUT {
                 self.command(key, Command::RecallLoan);
+            } else {
+                self.end_loan(key, false);
             }
         }
-    }
-
-    pub fn recalled_loans(&self) -> impl Iterator<Item = (&ThreadKey, &Lent)> {
-        self.loans.iter().filter(|(_, lent)| lent.is_recalled)
     }
 }

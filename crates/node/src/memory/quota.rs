@@ -191,7 +191,7 @@ impl Session {
         for key in self.quota.joined.union(&self.quota.released) {
             *jobs.entry(key.job).or_default() += self.threads[key].quota;
         }
-        for (key, lent) in self.recalled_loans() {
+        for (key, lent) in &self.loans {
             *jobs.entry(key.job).or_default() += lent.quota;
         }
         jobs

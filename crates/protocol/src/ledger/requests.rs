@@ -182,8 +182,18 @@ impl Ledger {
             )
         };
         let lacking_bytes = (self.held(want.tenant) + want.need - *quota).bytes;
-        let class = (!lacks_threads).then(|| self.reclaim(scope, want, lacking_bytes, now));
-        let hope = class.flatten().map(Awaited::Reclaim);
+        let class = match lacks_threads {
+            // It is a loan for inline children, which can be done without.
+            true if !want.is_essential => return Grant::Refused(reason),
+            // Threads may have been lent since the last recall.
+            true => {
+                let usage = self.table.usage(scope);
+                let loose = (usage.leased() - usage[Class::Pinned]).threads;
+                (want.need.threads <= left.threads + loose).then_some(Class::Spare)
+            }
+            false => self.reclaim(scope, want, lacking_bytes, now),
+        };
+        let hope = class.map(Awaited::Reclaim);
         self.refuse_after_recall((want.tenant, asker), scope, hope.ok_or(reason), now)
     }
 

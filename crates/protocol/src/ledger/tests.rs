@@ -444,3 +444,18 @@ fn a_suspended_thread_keeps_its_quota_and_its_memory_goes_to_whom_it_is_earmarke
     ledger.set_earmarks([(JOB, 800)].into());
     assert_eq!(ask(&mut ledger, A, 0, 800), Grant::Granted(Amount::bytes(800)));
 }
+
+#[test]
+fn nobody_is_refused_threads_that_were_lent_after_the_last_recall() {
+    let (mut ledger, threads) = (ledger(), |threads| Amount { threads, bytes: 0 });
+    let held = |class| [Reservation { amount: threads(2), ..row(class, 0) }];
+    let spawn = |ledger: &mut Ledger| ledger.sync(B, &[], &[want(threads(1))], NOW).remove(0);
+    ledger.admit(JOB, TENANT, 8, 1, NOW);
+    ledger.sync(A, &held(Class::Pinned), &[], NOW);
+    assert_eq!(spawn(&mut ledger), RECALL);
+    answer_recall(&mut ledger, A, &[]);
+    ledger.sync(A, &held(Class::InTransit), &[], NOW);
+    assert_eq!(spawn(&mut ledger), RECALL);
+    answer_recall(&mut ledger, A, &[]);
+    assert_eq!(spawn(&mut ledger), Grant::Granted(threads(1)));
+}
