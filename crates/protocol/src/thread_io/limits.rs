@@ -31,7 +31,7 @@ pub const TRICKLE_ACK_DELAY: Duration = Duration::from_millis(80);
 /// Whether a stream has lasted, and has little that awaits an ack. An ack for each of its messages would
 /// more than double the wake-ups, and a loss shows as a gap when the next comes.
 pub fn is_trickle(fragments: u64, unacked_bytes: u64) -> bool {
-    fragments > 16 && unacked_bytes <= 16 * KIB
+    fragments > 16 && unacked_bytes <= 16 << 10
 }
 
 /// Past either, a receiver admits only a message that its thread has waited for. Promised mail
