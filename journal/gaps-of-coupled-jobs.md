@@ -32,6 +32,7 @@ so `spike-solver` and `spike-shuffle` have no `handover_s`. Packing there broke 
 
 **Cold packing.** The machines that a borrower shares took fewer threads than the others, so one link carried most of them. They now take
 alike where copying is slow. On the model that took `spike-heavy` from 7.9 s to 3.6, with a floor of 3.0, and `spike-cold` from 15.2 to 12.7.
+On the way back, large threads take turns on a link, so the first reach idle CPUs sooner. That took `spike-heavy`'s error from 0.080 to 0.060.
 
 ## What failed
 
@@ -41,7 +42,7 @@ alike where copying is slow. On the model that took `spike-heavy` from 7.9 s to 
 | Unpacking whenever ranks seemed to wait much | Estimates dip after each pause, and 1,070 threads moved five times. It must last for 5 s. |
 | Never moving ranks to idle CPUs | A node that a job had avoided at its start stayed half empty. |
 | Leaving a few nodes free of ranks, for short jobs | `-shuffle` went from 0.097 to 0.072, but `-solver` from 0.044 to 0.087. It was taken out. |
-| Packing the hot threads of `spike-hot` | Memory was too full for the packing to end, and the error was 0.215. They are still not packed. |
+| Packing the hot threads of `spike-hot` | The owner's threads had filled the home's memory, and the error was 0.167. With those moved out it was packed in 51 s, against a floor of 30, and the error was 0.151: seven threads must return at 4.3 s each. The commit "Try packing hot threads" has that. |
 
 **What is left.** In the worst random loads a light tenant has the only threads that never wait, and takes every gap that dozens of others
 leave. Those others lose little. Only idling that CPU would keep it within its share.

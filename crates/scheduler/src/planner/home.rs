@@ -154,7 +154,9 @@ fn wait_much(survey: &Survey) -> bool {
     // With many ranks for each CPU, one fills another's gaps.
     let waits = |job: &&Work| {
         let are_few = (job.threads as f64) < 6.0 * due_cpus(job);
-        are_few && (job.fleeting || (job.is_wide() && job.busy_part < 1.0 - 2.0 * TOLERANCE))
+        are_few
+            && (job.fleeting
+                || (job.is_wide() && !job.is_resting() && job.busy_part < 1.0 - 2.0 * TOLERANCE))
     };
     survey.jobs.iter().filter(waits).map(|job| job.demand).sum::<f64>() > DEAD_BAND * survey.cpus
 }
@@ -236,10 +238,12 @@ impl Home {
             && usual_cpus - own.lasting > (DEAD_BAND * usual_cpus).min(FEW_MACHINES * machine_cpus);
         let rivals =
             || rivals.iter().filter(|it| it.id != own.id && (self.binds || it.peak.is_none()));
+        let has_it_back =
+            own.lasting > ENOUGH * usual_cpus && !rivals().any(|it| it.will_contend());
         let most_cpus = survey.cpus / if self.binds { 4.0 } else { 3.0 };
         own.will_contend()
             && self.cooldown_s <= 0.0
-            && (self.binds || is_pushed_back)
+            && (is_pushed_back || (self.binds && !has_it_back))
             && (rivals().any(|it| it.will_contend())
                 || rivals().map(|it| it.lasting).sum::<f64>() > most_cpus)
             && if self.binds { self.waiters_s < WAITERS_S } else { self.waiters_s == 0.0 }

@@ -4,6 +4,7 @@
 //! and `SEED=N` draws other thread sizes and arrivals.
 
 mod fairness;
+mod gaps;
 mod placing;
 mod readings;
 mod spike;

@@ -233,6 +233,7 @@ impl Scale {
             self.helps(layout, from, to, self.of(&unit))
                 && self.is_overdue(layout, index, from, to)
                 && !(overloads || idles)
+                && (job.coupled || layout.link_room(index, to) > 0)
                 && layout.has_room(&lots, to, fullness)
         };
         let to = least(layout.sites(), key, will_do)?;
@@ -241,7 +242,8 @@ impl Scale {
             let even = (self.level(layout, from) - self.level(layout, to))
                 / (1.0 / sites[from].cpus + 1.0 / sites[to].cpus);
             let cpus = if off(to) < -self.of(each) { off(from).min(-off(to)) } else { even };
-            lots[0].1 = ((cpus / self.of(each)) as u64).min(layout.spare_room(index, to)).max(1);
+            let most = layout.spare_room(index, to).min(layout.link_room(index, to));
+            lots[0].1 = ((cpus / self.of(each)) as u64).min(most).max(1);
         }
         // Its tenant's last thread on a node is the last to go.
         let mixing = 1.0 + 1.0 / layout.threads_at(lot.job, from) as f64;
@@ -309,6 +311,7 @@ fn busy_gain(layout: &Layout, from: usize, to: usize, demand: f64) -> f64 {
 pub fn fill(layout: &mut Layout) {
     let queued =
         |layout: &Layout, site: usize| layout.loads[site].demand - layout.survey.sites[site].cpus;
+    let room = |layout: &Layout, lot, to| layout.spare_room(lot, to).min(layout.link_room(lot, to));
     let may_go = |&lot: &usize| {
         let job = layout.job_of(lot);
         let is_worth_it = match job.coupled {
@@ -337,7 +340,7 @@ pub fn fill(layout: &mut Layout) {
                 && !is_slowed
                 && site.imbalance.idle_s >= pause_s(layout, lot)
                 && layout.may_move(lot)
-                && layout.spare_room(lot, to) > 0
+                && room(layout, lot, to) > 0
         };
         let level = |lot| layout.loads[from(lot)].due / layout.survey.sites[from(lot)].cpus;
         let Some(lot) = least(lots.iter().copied(), |lot| -level(lot), will_do) else {
@@ -346,8 +349,7 @@ pub fn fill(layout: &mut Layout) {
         };
         let least_cpus = NARROW_BAND * site.cpus;
         let cpus = (-queued(layout, to)).min(queued(layout, from(lot)));
-        let threads =
-            ((cpus / layout.each[lot].demand) as u64).clamp(1, layout.spare_room(lot, to));
+        let threads = ((cpus / layout.each[lot].demand) as u64).clamp(1, room(layout, lot, to));
         layout.send(lot, to, threads, "CPU stands idle on the other node");
         queue.extend((-queued(layout, to) > least_cpus).then_some(to));
     }

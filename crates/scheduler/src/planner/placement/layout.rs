@@ -1,7 +1,7 @@
 //! A survey with every node's load, on which the rules make their moves.
 
 use super::{Allowance, memory};
-use crate::parameters::{DEAD_BAND, MEMORY_S, TOLERANCE, USABLE_MEMORY};
+use crate::parameters::{CONFIRM_S, DEAD_BAND, MEMORY_S, READING_S, TOLERANCE, USABLE_MEMORY};
 use crate::planner::home::Home;
 use crate::planner::survey::{Lot, Site, Survey, Work};
 use std::collections::BTreeMap;
@@ -65,6 +65,8 @@ pub struct Load {
     pub bytes: f64,
     /// Memory that is still held by threads that are bound for other nodes.
     pub leaving_bytes: f64,
+    /// The memory of threads that have yet to arrive.
+    pub arriving_bytes: f64,
 }
 
 impl Load {
@@ -175,6 +177,7 @@ impl Layout {
         self.loads[lot.at].add(threads as f64, &self.each[index]);
         if lot.at != lot.from {
             self.loads[lot.from].leaving_bytes += threads as f64 * lot.bytes;
+            self.loads[lot.at].arriving_bytes += threads as f64 * lot.bytes;
         }
         for site in std::iter::once(lot.at).chain((lot.at != lot.from).then_some(lot.from)) {
             let mapped = self.mapped.entry((lot.job, site)).or_default();
@@ -330,6 +333,20 @@ impl Layout {
         };
         self.loads[at].bytes + bytes <= fullness * self.survey.sites[at].memory_bytes
             && lots.iter().all(fits)
+    }
+
+    /// How many of a lot's threads the links to a site could begin on soon. Threads that share a link all
+    /// land late, so where CPU waits for them they take turns.
+    pub(super) fn link_room(&self, index: usize, to: usize) -> u64 {
+        let (lot, sites) = (&self.survey.lots[index], &self.survey.sites);
+        let busy_s = (self.loads[lot.at].leaving_bytes / sites[lot.at].link_bytes_per_s)
+            .max(self.loads[to].arriving_bytes / sites[to].link_bytes_per_s);
+        match self.survey.crossing_s(lot) {
+            crossing_s if crossing_s > 2.0 * CONFIRM_S => {
+                ((READING_S - busy_s) / crossing_s).ceil() as u64
+            }
+            _ => u64::MAX,
+        }
     }
 
     /// Whether the node that a lot is leaving has the memory to keep it after all.
