@@ -313,7 +313,7 @@ impl Draft {
     /// Whether enough threads to fill a machine can get back to it before the tenant has missed its share.
     fn can_return(&self, standing: &Standing, machine_cpus: f64) -> bool {
         ratio(self.crossing_s, standing.believed.max(standing.waking_demand)) * machine_cpus
-            <= HORIZON_S
+            <= TOLERANCE * HORIZON_S
     }
 
     /// Starts from the order as it was. One that does not bind follows the tenant's threads. After a

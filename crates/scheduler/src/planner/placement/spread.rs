@@ -4,15 +4,12 @@
 //! at a thread's place in each layout, so both the shrink and the way back send only what has changed.
 
 use super::{Layout, least};
-use crate::parameters::{
-    DEAD_BAND, MANY_THREADS, READING_S, TOLERANCE, USABLE_MEMORY, WIDTH, ratio,
-};
+use crate::parameters::{DEAD_BAND, MANY_THREADS, READING_S, TOLERANCE, WIDTH, ratio};
 use crate::planner::retreat::FAN_OUT;
 use crate::planner::survey::{Lot, Site, Survey, Work};
 use std::collections::BTreeSet;
 
 const PACKED: &str = "its tenant's share fits on fewer machines";
-const CLEARED: &str = "a borrower needs the node's memory";
 const SPREAD: &str = "the node has more than its part of the tenant's threads";
 const SPREAD_MEMORY: &str = "the node has more than its part of the tenant's memory";
 /// Senders divide about this many orders among them.
@@ -91,37 +88,6 @@ pub fn pack(layout: &mut Layout, tenant: usize) {
     goal.call_off(layout, &gives);
     goal.send_warm(layout, &gives);
     goal.send_cold(layout, &gives);
-    clear_home(layout, tenant, &goal);
-}
-
-/// Nobody knew how large a rival's threads would grow when they were placed. If they have taken memory
-/// that the borrower's last threads need, they go elsewhere.
-fn clear_home(layout: &mut Layout, tenant: usize, goal: &Goal) {
-    let is_stuck = |&&(lot, _): &&(usize, f64)| {
-        layout.may_move(lot) && !layout.is_at_home(tenant, layout.survey.lots[lot].at)
-    };
-    let stuck = goal.lots.iter().filter(is_stuck).filter(|it| layout.surplus(it.0) > 0);
-    let mut left: u64 = stuck.clone().map(|it| layout.surplus(it.0)).sum();
-    let Some(&(like, size)) = stuck.min_by(|a, b| a.1.total_cmp(&b.1)) else { return };
-    for site in layout.sites().filter(|&site| goal.wants[site] > 0.0) {
-        let threads = left.min((-goal.excess(site) / size).ceil() as u64);
-        left -= threads;
-        let bytes = USABLE_MEMORY * layout.survey.sites[site].memory_bytes;
-        let most_bytes = bytes - threads as f64 * layout.each[like].bytes;
-        let is_rival =
-            |&lot: &usize| layout.job_of(lot).tenant != tenant && !layout.job_of(lot).coupled;
-        for lot in Vec::from_iter(layout.staying(site).filter(is_rival)) {
-            while threads > 0 && layout.loads[site].bytes > most_bytes && layout.may_move(lot) {
-                let will_do = |to| !layout.is_at_home(tenant, to) && layout.spare_room(lot, to) > 0;
-                let Some(to) = least(layout.sites(), |to| layout.fullness(to), will_do) else {
-                    break;
-                };
-                let enough =
-                    ((layout.loads[site].bytes - most_bytes) / layout.each[lot].bytes).ceil();
-                layout.send(lot, to, layout.spare_room(lot, to).min(enough as u64), CLEARED);
-            }
-        }
-    }
 }
 
 pub fn spread(layout: &mut Layout, tenant: usize) {
