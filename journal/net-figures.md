@@ -17,7 +17,7 @@ for every old key on two real traces, and the same text for 500 random seeds at 
 | question | chosen | rejected |
 |---|---|---|
 | What does a light job demand? | What it used in each 50 ms, less spinning. It is still entitled to no more than its tenant's share, and a burst past that is judged over 20 s of the share. | Taking its use off the capacity, which would let it take any amount unjudged. |
-| Is a node's work for a tenant its service? | Not while the kernel counts it only as the node's. | The node's own estimate, by which the product would mark its own work. |
+| Is a node's work for a tenant its service? | Not while the kernel counts it only as the node's. [Checkpoints are now timed apart](kernel-shares.md#the-judge). | The node's own estimate, by which the product would mark its own work. |
 | Whose idle time is a pinned node's? | That of the nodes' cores alone. The controllers and the harness keep off those. | The whole host's, by which the nodes' own work would read as `idle`. |
 | Which key fails a run? | `net_error` on pinned nodes, and the old keys elsewhere. | Both everywhere, which would change the check of existing scenarios. |
 | How do random whole-core nodes fit a machine? | They become fewer, down to four, and then smaller. | Scaling all alike, which leaves nearly every node with two cores. |

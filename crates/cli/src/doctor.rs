@@ -60,10 +60,32 @@ pub fn run() -> Result<()> {
             false => show::line(format_args!("missing  {what}: {otherwise}"))?,
         }
     }
+    show_cpu_shares()?;
     if let Some(missing) = features.missing {
         bail!("this machine cannot be a node, because it lacks {missing}");
     }
     show::line(format_args!("This machine can be a node. It is x86-64-v{}.", features.cpu.level))
+}
+
+fn show_cpu_shares() -> Result<()> {
+    match tidewater_node::probe_cgroups() {
+        Ok(version) => show::line(format_args!(
+            "ok       cgroup v{version}: the kernel will keep tenants' shares on a node that offers all its cores"
+        ))?,
+        Err(why) => show::line(format_args!(
+            "missing  cgroups: a node started from this shell will pace its workers, which leaves some CPU idle \
+             ({why:#}); it takes a delegated cgroup, which the supplied systemd unit has"
+        ))?,
+    }
+    for (pid, has_cgroups) in tidewater_node::running_nodes() {
+        let way = if has_cgroups {
+            "has the kernel keep shares"
+        } else {
+            "paces its workers; its log says why"
+        };
+        show::line(format_args!("running  the node with pid {pid} {way}"))?;
+    }
+    Ok(())
 }
 
 fn setting(name: &str) -> Option<u64> {

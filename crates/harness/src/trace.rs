@@ -227,6 +227,10 @@ pub struct Sample {
     /// For each tenant, the part of that which the runtime spent spinning. Empty if none was seen.
     #[serde(default)]
     pub spun_s: Vec<f64>,
+    /// For each tenant, the nodes' work on its checkpoints that came out of its share, by the kernel's clocks of the
+    /// threads that did it. It is no part of `cpu_s`. Empty if none was seen.
+    #[serde(default)]
+    pub charged_s: Vec<f64>,
     /// For each tenant, the part of `cpu_s` that its light jobs used. Empty if jobs were not seen apart.
     #[serde(default)]
     pub light_cpu_s: Vec<f64>,

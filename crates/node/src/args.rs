@@ -68,6 +68,9 @@ pub struct Args {
     /// Make threads that need memory wait for the link, to see what parking on the disk buys
     #[arg(long, env = "TIDEWATER_NO_PARKING")]
     pub no_parking: bool,
+    /// Have workers pace themselves, even where the kernel could keep tenants' shares of the CPUs
+    #[arg(long, env = "TIDEWATER_NO_CGROUPS")]
+    pub no_cgroups: bool,
     // Forcing a method gains little. At best `post` paused a swept heap for 19 ms against 29, and
     // `stop` and `post` send each byte once, where `auto` sent up to 22% more. None is forced by
     // default, because each paused some heap for 750 ms or more where `auto` took under 50. Force

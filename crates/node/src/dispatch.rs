@@ -3,7 +3,6 @@
 //! Where a message says which node sent it, that must be the node whose certificate it came with.
 
 use crate::Node;
-use crate::cpu::spending::Work;
 use crate::replicas::{access, holder, restore, serve};
 use crate::session::Session;
 use crate::transfers::streams::Opening;
@@ -169,9 +168,7 @@ async fn on_stream(node: &Arc<Node>, stream: BulkStream) -> io::Result<()> {
         Opening::Stripe(job) => moves::receive_stripe(node, sender, job, writer, reader).await,
         Opening::Save { holder, tenant, keys } => {
             let take = serve::take_saves(node, tenant, sender, holder, &keys, writer, reader);
-            let bytes = unless_disk_hangs(node, take).await?;
-            post(node, move |session| session.cpu.spending.count(tenant, Work::Checkpoint, bytes));
-            Ok(())
+            unless_disk_hangs(node, take).await
         }
         Opening::Probe => link::absorb(node, writer, reader).await,
         Opening::FetchLogs(wanted) => {

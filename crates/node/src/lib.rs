@@ -35,6 +35,7 @@ mod session;
 mod transfers;
 
 pub use args::Args;
+pub use cpu::cgroup::{probe_cgroups, running_nodes};
 pub use transfers::streams;
 
 use anyhow::Context;
@@ -75,6 +76,7 @@ struct Node {
     chains: Chains,
     log_room: log_room::LogRoom,
     unsaved_use: parking_lot::Mutex<tidewater_scheduler::UnsavedUse>,
+    tenants: Arc<cpu::tenants::Tenants>,
     writers: access::Writers,
     disk: Arc<disk_watch::DiskWatch>,
     /// As of the last [probe](disk_probe).
@@ -144,11 +146,13 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     }
     let spec = args.spec(name, endpoint.local_addr(), features.cpu, chains.disk_id());
     let disk = Arc::<disk_watch::DiskWatch>::default();
+    let tenants = Arc::new(cpu::tenants::Tenants::new(spec.cpus, !args.no_cgroups));
     let node = Arc::new(Node {
         inflows: Default::default(),
-        pool: pool::Pool::new(spec.cpus),
+        pool: pool::Pool::new(spec.cpus, tenants.clone()),
         loader: lazy::Loader::new(),
         unsaved_use: Default::default(),
+        tenants,
         writers: Default::default(),
         log_room: log_room::LogRoom::new(args.declared_memory_bytes()),
         spec,
@@ -180,7 +184,8 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     tokio::spawn(log_room::shorten_logs(node.clone()));
 
     let stop = shutdown::listen(node.clone(), args.drain_timeout)?;
-    lease::live(node, stop).await;
+    lease::live(node.clone(), stop).await;
+    node.tenants.remove_cgroups();
     Ok(())
 }
 

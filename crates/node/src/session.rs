@@ -110,7 +110,7 @@ impl Session {
         node.unsaved_use.lock().begin_session();
         let session = Self {
             roster: Roster::new(node.single_machine),
-            cpu: cpu::State::new(node.spec.cpus),
+            cpu: cpu::State::new(node.spec.cpus, node.tenants.has_cgroups()),
             node,
             seat,
             handle: Handle(sender),

@@ -16,6 +16,7 @@ pub struct Greeting {
     pub inputs: Vec<JobFile>,
     pub runners: usize,
     pub short_slices: bool,
+    pub cgroup: Option<std::path::PathBuf>,
     pub dirty_tracking: bool,
     /// The node may free any block of the cache of files, so that must be guarded by a userfaultfd.
     pub has_userfault: bool,

@@ -36,7 +36,9 @@ mod space;
 mod thread;
 mod thread_times;
 
-pub use kernel::slice::{Slice, can_leave_idle_class, set_favoured, set_slice};
+pub use kernel::slice::{
+    Slice, allowed_cores, can_leave_idle_class, set_favoured, set_slice, thread_cpu_time,
+};
 pub use kernel::{keep_heap_lean, lease_clock, max_map_count, trim_heap};
 pub use probe::{Features, probe};
 pub use runtime::main;

@@ -21,6 +21,8 @@ pub struct Fields {
     /// A hash of the name of the machine that the node declares.
     pub machine: AtomicU64,
     rate_bits: AtomicU64,
+    /// Not zero while the kernel holds the worker to its share, so that it need not.
+    unpaced: AtomicU64,
     mail_room_bytes: AtomicU64,
     /// Another worker would use any CPU that this one leaves.
     pub is_contended: AtomicBool,
@@ -76,6 +78,14 @@ impl Fields {
 
     pub fn set_rate(&self, cpus: f64) {
         self.set_limit(&self.rate_bits, cpus.max(0.0).to_bits());
+    }
+
+    pub fn set_paced(&self, is_paced: bool) {
+        self.set_limit(&self.unpaced, u64::from(!is_paced));
+    }
+
+    pub fn is_paced(&self) -> bool {
+        self.unpaced.load(SeqCst) == 0
     }
 
     pub fn set_mail_room(&self, bytes: u64) {

@@ -1,18 +1,25 @@
 #!/usr/bin/env python3
 # Runs alone.
-# Expected to fail.
+# Needs root.
 """Tenants must get their shares on nodes that offer all their cores, where the nodes' own work takes from the workers.
-One tenant here keeps rewriting its memory, and is checkpointed often. The miss is steady, so a part of a minute shows it. It needs four idle cores."""
+One tenant here keeps rewriting its memory, and is checkpointed often. The nodes' work on that counts as its service, as far as the kernel saw them run.
+A miss is steady, so a part of a minute shows it. It needs four idle cores."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
 from kernel_shares import *
 
-WEIGHTS = {"rewriter": 1, "spinner": 1}
+SECONDS = 15
 program = build(Path(__file__).with_name("loads.c"))
 cluster = Cluster(nodes=2, cpus=1)
 for node, core in zip(cluster.nodes, sorted(os.sched_getaffinity(0))):
     cluster.wrappers[node] = ["taskset", "-c", core]
 with cluster:
-    jobs = {"rewriter": submit(cluster, program, "rewriter", 1, 8, "rewrite", 30, flags=["--checkpoint-every", "2s"]),
-            "spinner": submit(cluster, program, "spinner", 1, 8, "spin", 1)}
+    jobs = rewriter_and_spinner(cluster, program)
     time.sleep(4)
-    judge(cluster, jobs, WEIGHTS, 2, seconds=15)
+    charged_s = lambda: {it: sum(node.get("charged_s", {}).get(it, 0) for node in cluster.listing("nodes")) for it in jobs}
+    nodes_s = lambda: sum(cpu_s(cluster.family(node)[0]) for node in cluster.nodes)
+    before_s, charged_before_s = nodes_s(), charged_s()
+    got = mean_cpus(cluster, jobs, SECONDS)
+    charged = {it: (total_s - charged_before_s[it]) / SECONDS for it, total_s in charged_s().items()}
+    own = (nodes_s() - before_s) / SECONDS
+    verdict(sum(charged.values()) <= 1.05 * own and all(abs(got[it] + charged[it] - 1) <= 0.1 for it in jobs),
+            "; ".join(f"{it} got {got[it]:.2f} + {charged[it]:.2f} of 1 CPU" for it in jobs) + f"; the nodes used {own:.2f}")

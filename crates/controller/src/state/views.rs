@@ -257,6 +257,7 @@ impl State {
             jobs: jobs.map(|load| self.node_job(load)).collect(),
             cpu_s: by_tenant(&report.cpu.used),
             spun_s: by_tenant(&report.cpu.spun),
+            charged_s: by_tenant(&report.cpu.charged_timed),
             counters: counters(report.counters),
         }
     }

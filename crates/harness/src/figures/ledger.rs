@@ -73,12 +73,14 @@ impl Ledger {
         Self::sum(trace, left_out, |earlier, later| Step::new(trace, earlier, later, nothing()))
     }
 
-    /// As measured, but a job with `wants_cpus = 0` demands what it used, and no time is left out.
+    /// As measured, but a job with `wants_cpus = 0` demands what it used, the nodes' timed work for a tenant
+    /// is its service, and no time is left out.
     pub fn net(trace: &Trace) -> Self {
         let is_all_light = Vec::from_iter((0..trace.tenants.len()).map(|tenant| {
             let demands = trace.demands.iter().filter(|demand| demand.tenant == tenant);
             demands.map(|demand| demand.cpus).reduce(f64::max) == Some(0.0)
         }));
+        let believed = believed_part_of_charges(trace);
         Self::sum(trace, &[], |earlier, later| {
             let light_cpus = is_all_light.iter().enumerate().map(|(tenant, &is_all_light)| {
                 let served_s = later.served_s(tenant) - earlier.served_s(tenant);
@@ -87,7 +89,16 @@ impl Ledger {
                 let seen_s = (light_s(later) - light_s(earlier)).min(served_s.max(0.0));
                 (if is_all_light { served_s } else { seen_s }) / (later.at - earlier.at)
             });
-            Step::new(trace, earlier, later, light_cpus.collect())
+            let mut step = Step::new(trace, earlier, later, light_cpus.collect());
+            for (tenant, (from, until)) in
+                earlier.charged_s.iter().zip(&later.charged_s).enumerate()
+            {
+                // Like a light job, that work demands what it used.
+                let cpus = believed * (until - from) / (later.at - earlier.at);
+                step.served_cpus[tenant] += cpus;
+                step.light_cpus[tenant] += cpus;
+            }
+            step
         })
     }
 
@@ -181,6 +192,14 @@ impl Ledger {
             (at - self.times[after - 1]) / (self.times[after] - self.times[after - 1]),
         )
     }
+}
+
+/// Nodes cannot have worked for tenants for longer than the kernel saw their processes run.
+fn believed_part_of_charges(trace: &Trace) -> f64 {
+    let Some(last) = trace.samples.last() else { return 1.0 };
+    let charged_s: f64 = last.charged_s.iter().sum();
+    let seen_s = last.overhead.map_or(charged_s, |it| it.nodes_cpu_s);
+    if charged_s > seen_s { seen_s / charged_s } else { 1.0 }
 }
 
 pub fn capacity_cpus(trace: &Trace, at: f64) -> f64 {

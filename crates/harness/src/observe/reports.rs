@@ -22,6 +22,8 @@ pub struct History {
     cpu_s: Series,
     /// The same for the part of it that the runtime spent spinning.
     spun_s: Series,
+    /// And for the node's timed work that it took out of the tenant's share.
+    charged_s: Series,
     /// From each lost session's last report to the next one's first, by the same clock.
     absences: Vec<Span>,
 }
@@ -111,12 +113,17 @@ impl History {
                 }
             }
             self.cpu_s.push((info.reported_at, totals));
-            let mut spun = self.spun_s.last().map_or(vec![0.0; tenants.len()], |it| it.1.clone());
-            for (name, total_s) in &info.spun_s {
-                let earlier_s = last.spun_s.get(name).filter(|_| same_session).unwrap_or(&0.0);
-                tenants.get(name).inspect(|&&it| spun[it] += (total_s - earlier_s).max(0.0));
+            for (series, now, before) in [
+                (&mut self.spun_s, &info.spun_s, &last.spun_s),
+                (&mut self.charged_s, &info.charged_s, &last.charged_s),
+            ] {
+                let mut totals = series.last().map_or(vec![0.0; tenants.len()], |it| it.1.clone());
+                for (name, total_s) in now {
+                    let earlier_s = before.get(name).filter(|_| same_session).unwrap_or(&0.0);
+                    tenants.get(name).inspect(|&&it| totals[it] += (total_s - earlier_s).max(0.0));
+                }
+                series.push((info.reported_at, totals));
             }
-            self.spun_s.push((info.reported_at, spun));
         }
         loads.values_mut().for_each(|load| (load.threads, load.bytes) = (0, 0));
         for job in &info.jobs {
@@ -141,16 +148,19 @@ fn total_at(series: &Series, tenant: usize, at: f64) -> f64 {
     }
 }
 
-/// The kernel cannot tell spinning from work, so that is as the nodes reported it.
-pub fn add_spinning(samples: &mut [Sample], histories: &[History], began_at: f64) {
-    let spinners = histories.iter().map(|history| &history.spun_s);
-    let spinners = Vec::from_iter(
-        spinners.filter(|it| it.last().is_some_and(|it| it.1.iter().any(|&s| s > 0.0))),
-    );
-    for sample in samples.iter_mut().filter(|_| !spinners.is_empty()) {
-        let total =
-            |tenant| spinners.iter().map(|it| total_at(it, tenant, began_at + sample.at)).sum();
-        sample.spun_s = (0..sample.cpu_s.len()).map(total).collect();
+/// Adds what only the nodes can tell: which CPU time was spinning, and for whom their threads' clocks ran.
+pub fn add_reported(samples: &mut [Sample], histories: &[History], began_at: f64) {
+    let series = |of: fn(&History) -> &Series| {
+        let is_used = |it: &&Series| it.last().is_some_and(|it| it.1.iter().any(|&s| s > 0.0));
+        Vec::from_iter(histories.iter().map(of).filter(is_used))
+    };
+    let all = [series(|it| &it.spun_s), series(|it| &it.charged_s)];
+    for sample in samples {
+        [sample.spun_s, sample.charged_s] = all.each_ref().map(|nodes| {
+            let total =
+                |tenant| nodes.iter().map(|it| total_at(it, tenant, began_at + sample.at)).sum();
+            (0..sample.cpu_s.len()).filter(|_| !nodes.is_empty()).map(total).collect()
+        });
     }
 }
 
@@ -209,6 +219,7 @@ mod tests {
                 jobs: Vec::new(),
                 cpu_s: Default::default(),
                 spun_s: Default::default(),
+                charged_s: Default::default(),
                 counters: Default::default(),
             };
             history.add(info, &HashMap::new());

@@ -224,7 +224,7 @@ fn record(
             false => trace.leases_lost = outages.len(),
         }
     }
-    reports::add_spinning(&mut trace.samples, &histories, began_at);
+    reports::add_reported(&mut trace.samples, &histories, began_at);
     trace.close(scenario.margin_s, ended_s);
     witnesses.iter().try_for_each(|witnesses| witnesses.close(&trace, recorder.now()))?;
     Ok(trace)

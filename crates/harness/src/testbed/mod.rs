@@ -72,7 +72,9 @@ impl Testbed {
             node.args.extend_from_slice(&subject.node_arg);
             if let Some(network) = &network {
                 layout.controller_ip = network.host_ip();
-                (node.ip, node.prefix) = (network.node_ip(index), network.prefix(index));
+                // A pinned node stands for a whole machine, and sees its cgroups as it would there.
+                let prefix = network.prefix(index, node.cores.is_empty());
+                (node.ip, node.prefix) = (network.node_ip(index), prefix);
             }
             // This goes first, since `ip netns exec` hides the cgroups.
             node.prefix

@@ -57,8 +57,11 @@ impl Network {
     }
 
     /// The words that run a command inside the node's namespace.
-    pub fn prefix(&self, node: usize) -> Vec<String> {
-        vec!["ip".into(), "netns".into(), "exec".into(), self.name(node)]
+    pub fn prefix(&self, node: usize, hides_cgroups: bool) -> Vec<String> {
+        match hides_cgroups {
+            true => vec!["ip".into(), "netns".into(), "exec".into(), self.name(node)],
+            false => vec!["nsenter".into(), format!("--net=/var/run/netns/{}", self.name(node))],
+        }
     }
 
     /// Off the bridge, a node's packets vanish while its own link still looks healthy.

@@ -65,6 +65,10 @@ pub struct NodeInfo {
     /// The part of `cpu_s` that was spent spinning while threads waited for mail.
     #[serde(default)]
     pub spun_s: BTreeMap<String, f64>,
+    /// The node's own CPU time that it took out of each tenant's share, for work on that tenant's checkpoints.
+    /// It is by the kernel's accounting too, and no part of `cpu_s`.
+    #[serde(default)]
+    pub charged_s: BTreeMap<String, f64>,
     pub counters: NodeCounters,
 }
 

@@ -1,5 +1,6 @@
 //! Reads what this node's machine has left unused, from which the node's capacity is worked out.
 
+use super::cgroup::Cgroup;
 use rustix::thread::{CpuSet, sched_getaffinity};
 use std::{
     fs::read_to_string,
@@ -18,7 +19,8 @@ pub fn read() -> Option<Headroom> {
     let (stat, allowed) = (read_to_string("/proc/stat").ok()?, sched_getaffinity(None).ok()?);
     let [idle_time, stolen_time] = [IDLE, STOLEN].map(|columns| parse(&stat, &allowed, columns));
     let (own_queued, own_turns) = own_waits().unwrap_or_default();
-    let (throttlings, own_time) = (throttlings().unwrap_or(0), crate::cpu::spending::cpu_time());
+    let throttlings = Cgroup::origin().ok().and_then(Cgroup::throttlings).unwrap_or(0);
+    let own_time = crate::cpu::spending::cpu_time();
     Some(Headroom {
         idle_time,
         stolen_time,
@@ -60,17 +62,6 @@ impl Idleness {
         }
         self.has_spare_core
     }
-}
-
-/// How often the node's cgroup has run out of its quota of CPU, under either version of cgroups.
-fn throttlings() -> Option<u64> {
-    read_to_string("/proc/self/cgroup").ok()?.lines().find_map(|line| {
-        let (controllers, path) = line.split_once(':')?.1.split_once(':')?;
-        let is_cpus = controllers.is_empty() || controllers.split(',').any(|name| name == "cpu");
-        let file = is_cpus.then(|| format!("/sys/fs/cgroup/{controllers}{path}/cpu.stat"))?;
-        let stat = read_to_string(file).ok()?;
-        stat.lines().find_map(|line| line.strip_prefix("nr_throttled ")?.parse().ok())
-    })
 }
 
 /// Adds up some columns of `/proc/stat` over the allowed processors.

@@ -1,8 +1,10 @@
 //! Applies the governor's division of this node's CPUs to its workers.
 
+pub mod cgroup;
 pub mod demand_check;
 pub mod headroom;
 pub mod spending;
+pub mod tenants;
 
 use crate::cpu::spending::Spending;
 use crate::hosting::stop::Reason;
@@ -10,7 +12,7 @@ use crate::hosting::workers::Running;
 use crate::session::Session;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
-use tidewater_model::{Job, JobId, TenantId};
+use tidewater_model::{Job, JobId, TenantId, ThreadKey};
 use tidewater_protocol::wire::control::{CpuAdvice, CpuReport};
 use tidewater_scheduler::{Governor, Headroom, Sample};
 use tidewater_worker::{
@@ -59,16 +61,21 @@ pub struct State {
     borrowing: BTreeSet<u64>,
     /// Of those that the kernel has been asked to favour.
     favoured: BTreeSet<u64>,
+    /// Of those whose runners each keep to one core.
+    pinned: BTreeSet<u64>,
+    /// The threads that had errands at the last step, or have begun one since.
+    on_errands: BTreeSet<ThreadKey>,
 }
 
 impl State {
-    pub fn new(cpus: f64) -> Self {
+    pub fn new(cpus: f64, has_cgroups: bool) -> Self {
         let now = Instant::now();
         let (weights, spent, spun, hungry, borrowing) = Default::default();
         // The last session may have ended while a worker was favoured.
         set_favoured(0, false);
-        let mut governor = Governor::new(cpus);
-        if wants_short_slices(cpus) && can_leave_idle_class() {
+        let mut governor =
+            if has_cgroups { Governor::with_cgroups(cpus) } else { Governor::new(cpus) };
+        if !has_cgroups && wants_short_slices(cpus) && can_leave_idle_class() {
             governor.allow_lending();
         }
         Self {
@@ -84,6 +91,8 @@ impl State {
             hungry,
             borrowing,
             favoured: BTreeSet::new(),
+            pinned: BTreeSet::new(),
+            on_errands: BTreeSet::new(),
         }
     }
 
@@ -120,7 +129,7 @@ impl Session {
         if now < self.cpu.next_step {
             return;
         }
-        self.cpu.spending.report_to(&mut self.cpu.governor, now);
+        self.report_own_work(now);
         if self.moves.has_right_of_way() {
             self.cpu.governor.note_moves(now - self.cpu.began);
         }
@@ -146,6 +155,8 @@ impl Session {
         if has_lapsed {
             self.cpu.governor.note_freeze(now - self.cpu.began);
         }
+        self.node.tenants.set_weights(&decision.cgroup_weights);
+        let was_pinned = std::mem::take(&mut self.cpu.pinned);
         let was_hungry = std::mem::take(&mut self.cpu.hungry);
         let was_borrowing = std::mem::take(&mut self.cpu.borrowing);
         let was_favoured = std::mem::take(&mut self.cpu.favoured);
@@ -168,7 +179,13 @@ impl Session {
             if is_favoured != was_favoured.contains(&worker.serial) {
                 worker.process.set_favoured(is_favoured);
             }
+            let mut is_pinned = was_pinned.contains(&worker.serial);
+            if rate.is_pinned != is_pinned && worker.process.set_pinned(rate.is_pinned) {
+                is_pinned = rate.is_pinned;
+            }
+            self.cpu.pinned.extend(is_pinned.then_some(worker.serial));
             worker.process.set_rate(rate.cpus);
+            worker.process.set_paced(rate.is_paced);
             let is_held = rate.stop || has_lapsed;
             worker.demand_check.node_cpus = self.node.spec.cpus;
             worker.demand_check.rate =
@@ -180,6 +197,28 @@ impl Session {
             set_favoured(0, was_favoured.is_empty());
         }
         self.cpu.next_step = now + decision.next_step;
+    }
+
+    /// Tells the governor for whom the node has been working, and for whom it waits.
+    fn report_own_work(&mut self, now: Instant) {
+        let State { governor, spending, on_errands, began, .. } = &mut self.cpu;
+        for (tenant, time) in self.node.tenants.take_times() {
+            spending.count_timed(tenant, time);
+            governor.note_timed_work(now - *began, tenant, time);
+        }
+        spending.report_to(governor, now);
+        on_errands.retain(|key| self.threads.get(key).is_some_and(|it| it.copy.duty.is_some()));
+        for key in on_errands.iter() {
+            governor.note_awaited(now - *began, self.jobs[&key.job].job.tenant);
+        }
+    }
+
+    /// Sees that the thread's worker is not kept from the cores while its errand lasts.
+    pub fn await_worker_of(&mut self, key: ThreadKey) {
+        self.cpu.on_errands.insert(key);
+        if self.cpu.governor.note_awaited(self.cpu.uptime(), self.jobs[&key.job].job.tenant) {
+            self.cpu.step_now();
+        }
     }
 
     /// Brings up to date what is known of each worker's threads, for a report.
@@ -205,6 +244,7 @@ impl Session {
             used: self.total_by_tenant(self.cpu.spent.clone(), Worker::cpu_time),
             spun: self.total_by_tenant(self.cpu.spun.clone(), spun_time),
             charged: self.cpu.governor.charged(),
+            charged_timed: self.cpu.governor.charged_timed(),
             unsaved: Vec::new(),
             undelivered: self.cpu.governor.undelivered(),
         };
@@ -246,6 +286,7 @@ fn sample(now: Duration, job: &Job, worker: &mut Running) -> Sample {
         runnable_now: load.runnable_now,
         waits: load.waits,
         moves: worker.moves,
+        is_in_cgroup: worker.process.is_in_cgroup(),
     };
     worker.demand_check.check(now, said, || worker.process.queued_time())
 }

@@ -1,8 +1,8 @@
 //! Works out for which tenants this process has spent its CPU time.
 //!
-//! Timing every packet would cost more than routing it. So work is counted at list prices, which are
-//! on the high side, and scaled down to the time that the kernel has charged to the process.
-//! A checkpoint is counted only when it ends, long after the time was spent, so the two are compared
+//! The copying of checkpoints is [timed](super::tenants), but timing every packet would cost more than routing it. So other
+//! work is counted at list prices, which are on the high side, and scaled down to the rest of the process's CPU time.
+//! A move is counted only when it ends, long after the time was spent, so the two are compared
 //! over some seconds. Moves that the planner orders are nobody's fault, and are not counted.
 
 use crate::session::Session;
@@ -22,6 +22,7 @@ pub enum Work {
     /// One batch of packets.
     Mail,
     Append,
+    /// The session's part in one batch of them.
     Checkpoint,
     Move,
 }
@@ -30,6 +31,8 @@ pub struct Spending {
     /// Each tenant's recent work at list prices, and the process's recent CPU time.
     listed_s: BTreeMap<TenantId, f64>,
     used_s: f64,
+    /// The work for each that has been timed since the last reading.
+    timed: BTreeMap<TenantId, Duration>,
     read_at: Instant,
     cpu_time: Duration,
 }
@@ -47,11 +50,21 @@ impl Work {
 
 impl Spending {
     pub fn new(now: Instant) -> Self {
-        Self { listed_s: BTreeMap::new(), used_s: 0.0, read_at: now, cpu_time: cpu_time() }
+        Self {
+            listed_s: BTreeMap::new(),
+            used_s: 0.0,
+            timed: BTreeMap::new(),
+            read_at: now,
+            cpu_time: cpu_time(),
+        }
     }
 
     pub fn count(&mut self, tenant: TenantId, work: Work, bytes: u64) {
         *self.listed_s.entry(tenant).or_default() += work.price_s(bytes);
+    }
+
+    pub fn count_timed(&mut self, tenant: TenantId, time: Duration) {
+        *self.timed.entry(tenant).or_default() += time;
     }
 
     pub fn report_to(&mut self, governor: &mut Governor, now: Instant) {
@@ -60,7 +73,12 @@ impl Spending {
         }
         let elapsed = now - std::mem::replace(&mut self.read_at, now);
         let before = std::mem::replace(&mut self.cpu_time, cpu_time());
-        let spent_s = self.divide(elapsed, self.cpu_time - before);
+        let timed = std::mem::take(&mut self.timed);
+        let untimed = (self.cpu_time - before).saturating_sub(timed.values().sum());
+        let mut spent_s = self.divide(elapsed, untimed);
+        for (tenant, time) in timed {
+            *spent_s.entry(tenant).or_default() += time.as_secs_f64();
+        }
         governor.note_spending(elapsed, &spent_s);
     }
 
@@ -107,7 +125,7 @@ mod tests {
         let (mut spending, mut spent_s) = (Spending::new(Instant::now()), 0.0);
         for tenth in 1..=600 {
             if tenth % 10 == 0 {
-                spending.count(TenantId(0), Work::Checkpoint, bytes);
+                spending.count(TenantId(0), Work::Move, bytes);
             }
             spent_s += spending.divide(READ_EVERY, READ_EVERY.mul_f64(0.3)).values().sum::<f64>();
         }
@@ -121,6 +139,6 @@ mod tests {
 
     #[test]
     fn a_tenant_is_charged_no_more_than_the_list_price() {
-        assert!(cpus_for(1 << 20) < 1.05 * Work::Checkpoint.price_s(1 << 20));
+        assert!(cpus_for(1 << 20) < 1.05 * Work::Move.price_s(1 << 20));
     }
 }

@@ -73,6 +73,7 @@ impl Session {
         let tenant = self.hosted(job).job.tenant;
         let mut own = self.jobs.values().filter(|hosted| hosted.job.tenant == tenant);
         let backlogs = own.find_map(|it| Some(it.worker.as_ref()?.sender.backlogs().clone()));
+        let cgroup = self.node.tenants.workers_entrance(tenant);
         let hosted = self.hosted(job);
         let files = hosted.files.as_ref().ok_or(std::io::Error::other("its files are missing"))?;
         let (process, sender, receiver) = Worker::spawn(Setup {
@@ -82,6 +83,7 @@ impl Session {
             inputs: &files.inputs,
             runners,
             short_slices,
+            cgroup,
             backlogs: backlogs.unwrap_or_default(),
         })?;
         process.set_clock_origin(clock_origin);

@@ -21,7 +21,6 @@ use tidewater_transport::{BulkReader, BulkWriter};
 /// The disk reads the next chunks while one is sent.
 const READS_AHEAD: usize = 2;
 
-/// Returns the bytes of pages that it took.
 pub async fn take_saves(
     node: &Arc<Node>,
     tenant: TenantId,
@@ -30,17 +29,17 @@ pub async fn take_saves(
     keys: &[ThreadKey],
     mut writer: BulkWriter,
     mut reader: BulkReader,
-) -> io::Result<u64> {
+) -> io::Result<()> {
     let stamps = holder::stamps(node, holder, keys);
     writer.send(&stamps).await?;
     writer.flush().await?;
     stamps.map_err(io::Error::other)?;
-    let (mut spool, mut bytes, mut is_over) = (Spool::new(node, tenant), 0, false);
+    let (mut spool, mut is_over) = (Spool::new(node, tenant), false);
     while !is_over {
         match reader.recv().await? {
             Deposit::Pages(pages) => {
                 let room = spool.add(Deposit::Pages(pages.clone())).await;
-                bytes += read_pages(&mut reader, &pages, room).await?.len() as u64;
+                read_pages(&mut reader, &pages, room).await?;
             }
             deposit => {
                 is_over = matches!(deposit, Deposit::Commit(_));
@@ -52,7 +51,7 @@ pub async fn take_saves(
     let committed = spool.commit(Some(sender)).await;
     reach(Step::HolderSynced);
     writer.send(&committed).await?;
-    writer.finish().await.map(|()| bytes)
+    writer.finish().await
 }
 
 /// The thread's checkpoint on this disk, if it has that stamp and its record is sound.

@@ -335,6 +335,7 @@ impl Errand {
 
 impl Session {
     pub fn begin_errand(&mut self, key: ThreadKey, kind: Kind) -> Errand {
+        self.await_worker_of(key);
         let (ticket, session) = (self.serial(), self.handle.clone());
         let (tenant, pool) = (self.hosted(key.job).job.tenant, self.node.pool.clone());
         let Resident { entry, copy, .. } = self.thread(key);

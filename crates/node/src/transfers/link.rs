@@ -17,7 +17,7 @@ use tidewater_model::TenantId;
 use tidewater_transport::{BulkReader, BulkWriter, Class, Flow, measure_link};
 use tokio::time::sleep;
 
-const FLOW: Flow = Flow { tenant: TenantId(0), weight: 1.0, class: Class::Background };
+pub const FLOW: Flow = Flow { tenant: TenantId(0), weight: 1.0, class: Class::Background };
 const MOST_PEERS: usize = 4;
 /// So many probes are made at first, and the best of so many counts from then on.
 const PROBES: usize = 3;

@@ -8,9 +8,10 @@
 //! a tenant which has none always gets one. They start on demand, and end when they have been idle.
 
 use crate::Node;
-use crate::cpu::Prompt;
-use crate::transfers::buffers;
+use crate::cpu::{Prompt, tenants::Tenants};
+use crate::transfers::{buffers, link};
 use parking_lot::Mutex;
+use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,11 +28,17 @@ pub const IDLE_THREADS_KEPT: Duration = Duration::from_millis(500);
 const MOST_BLOCKING: usize = 16;
 const RETRY: Duration = Duration::from_secs(1);
 
+thread_local! {
+    /// This thread runs on its tenant's share of the CPUs, and so does the blocking work that it asks for.
+    static SERVES_CHECKPOINTS: Cell<bool> = const { Cell::new(false) };
+}
+
 #[derive(Clone)]
 pub struct Pool(Arc<Shared>);
 
 struct Shared {
     width: usize,
+    tenants: Arc<Tenants>,
     threads: Mutex<Vec<Thread>>,
     /// The node's own, on which blocking work may start tasks.
     runtime: Handle,
@@ -82,10 +89,10 @@ impl Kind {
 
 impl Pool {
     /// For a node that offers so many CPUs.
-    pub fn new(cpus: f64) -> Self {
+    pub fn new(cpus: f64, tenants: Arc<Tenants>) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let (width, runtime) = (lanes::kernel_threads(cores, cpus), Handle::current());
-        Self(Arc::new(Shared { width, threads: Mutex::default(), runtime }))
+        Self(Arc::new(Shared { width, tenants, threads: Mutex::default(), runtime }))
     }
 
     /// How many streams of one kind can run at once.
@@ -115,9 +122,12 @@ impl Pool {
         tenant: TenantId,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
+        let payer = SERVES_CHECKPOINTS.get().then(|| self.0.tenants.clone());
         let start = |inbox, result: oneshot::Sender<T>| {
-            send(inbox, |load| {
+            send(inbox, move |load| {
+                let working = payer.as_ref().map(|it| it.work_for(tenant));
                 let value = work();
+                drop(working);
                 // The caller's next piece of work should find this thread free.
                 drop(load);
                 drop(result.send(value));
@@ -152,13 +162,13 @@ impl Pool {
         match best.map(|it| it.inbox.clone()) {
             Some(inbox) if will_do => Ok(inbox),
             best => self
-                .start_thread(kind)
+                .start_thread(tenant, kind)
                 .inspect(|inbox| threads.push(Thread { tenant, kind, inbox: inbox.clone() }))
                 .or_else(|error| best.ok_or(error)),
         }
     }
 
-    fn start_thread(&self, kind: Kind) -> io::Result<Inbox> {
+    fn start_thread(&self, tenant: TenantId, kind: Kind) -> io::Result<Inbox> {
         let (inbox, mut queue) = mpsc::unbounded_channel::<Work>();
         let (inbox, pool) = (Arc::new(inbox), self.clone());
         let own = Arc::downgrade(&inbox);
@@ -169,8 +179,12 @@ impl Pool {
             }
         };
         let (runtime, nodes) = (Detached::new()?, self.0.runtime.clone());
+        let payer = (kind == Kind::Checkpoints && tenant != link::FLOW.tenant)
+            .then(|| self.0.tenants.clone());
         std::thread::Builder::new().name(kind.name().into()).spawn(move || {
             let _prompt = (kind == Kind::Moves).then(Prompt::begin);
+            let _working = payer.as_ref().map(|it| it.work_for(tenant));
+            SERVES_CHECKPOINTS.set(payer.is_some());
             if kind == Kind::Blocking {
                 let _inside = nodes.enter();
                 std::iter::from_fn(|| runtime.block_on(next())).for_each(|work| work());
@@ -268,7 +282,8 @@ mod tests {
 
     #[tokio::test]
     async fn kernel_threads_do_not_grow_with_open_streams_and_end_when_idle() {
-        let (pool, all_open) = (Pool::new(0.25), Arc::new(tokio::sync::Barrier::new(500)));
+        let (pool, all_open) =
+            (Pool::new(0.25, Arc::default()), Arc::new(tokio::sync::Barrier::new(500)));
         let stream = |_| {
             let all_open = all_open.clone();
             pool.run(flow(1), async move || (all_open.wait().await, std::thread::current().id()).1)
@@ -284,7 +299,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_tenant_that_blocks_all_the_threads_holds_up_no_other() {
-        let (pool, gate) = (Pool::new(0.25), Arc::new(std::sync::OnceLock::<()>::new()));
+        let (pool, gate) =
+            (Pool::new(0.25, Arc::default()), Arc::new(std::sync::OnceLock::<()>::new()));
         for gate in vec![gate.clone(); 4 * pool.width()] {
             pool.spawn(flow(1), async move || *gate.wait()).unwrap();
         }

@@ -17,7 +17,9 @@ pub use link_memory::LinkMemory;
 pub use memory::{Memory, Scan};
 
 use crate::frame::Greeting;
-use crate::kernel::slice::{Slice, set_favoured, set_idle_class, set_slice};
+use crate::kernel::slice::{
+    Slice, allowed_cores, set_cores, set_favoured, set_idle_class, set_slice,
+};
 use crate::kernel::{self, descriptors, lease_clock};
 use crate::shared_page::SharedPage;
 use file_cache::CacheMemory;
@@ -46,6 +48,8 @@ pub struct Setup<'a> {
     pub runners: usize,
     /// Whether its kernel threads start with [`Slice::Short`].
     pub short_slices: bool,
+    /// The list of threads of a cgroup, which it enters as it starts.
+    pub cgroup: Option<PathBuf>,
     /// What it has yet to read is added to this.
     pub backlogs: Backlogs,
 }
@@ -84,6 +88,8 @@ pub struct Worker {
     /// Never waited for, so `pid` stays this process's even after its death.
     _child: Child,
     pid: Pid,
+    runners: usize,
+    is_in_cgroup: bool,
     page: Arc<SharedPage>,
     memory: Memory,
     file_cache: CacheMemory,
@@ -140,6 +146,7 @@ impl Worker {
             inputs: setup.inputs.into(),
             runners: setup.runners.max(1),
             short_slices: setup.short_slices,
+            cgroup: setup.cgroup,
             dirty_tracking,
             has_userfault,
         };
@@ -149,6 +156,8 @@ impl Worker {
             Self {
                 _child: child,
                 pid,
+                runners: greeting.runners,
+                is_in_cgroup: greeting.cgroup.is_some(),
                 page,
                 memory,
                 file_cache,
@@ -201,6 +210,15 @@ impl Worker {
     /// Has the worker pace itself to this many CPUs.
     pub fn set_rate(&self, cpus: f64) {
         self.page.set_rate(cpus);
+    }
+
+    /// Says whether it must keep to its rate, as at first, or only be guided by it in whether to spin.
+    pub fn set_paced(&self, is_paced: bool) {
+        self.page.set_paced(is_paced);
+    }
+
+    pub fn is_in_cgroup(&self) -> bool {
+        self.is_in_cgroup
     }
 
     /// Says whether another worker would use any CPU that this one leaves, so that it should not spin.
@@ -276,6 +294,20 @@ impl Worker {
         // Runners that have yet to start inherit this from the main thread.
         set_favoured(self.pid.as_raw_pid(), is_favoured);
         self.runners().for_each(|id| set_favoured(id, is_favoured));
+    }
+
+    /// Keeps each runner to one of the caller's cores, or ends that. Says whether they had all started.
+    pub fn set_pinned(&self, is_pinned: bool) -> bool {
+        let (cores, runners) = (allowed_cores(), Vec::from_iter(self.runners().take(self.runners)));
+        if runners.len() < self.runners {
+            return false;
+        }
+        // The first runner is the busiest, so workers begin at different cores.
+        let own = cores.chunks(1).cycle().skip(self.pid() as usize % self.runners);
+        for (id, core) in runners.into_iter().zip(own) {
+            set_cores(id, if is_pinned { core } else { &cores });
+        }
+        true
     }
 
     fn runners(&self) -> impl Iterator<Item = i32> {

@@ -4,6 +4,8 @@
 //! one with the usual slice instead of waiting milliseconds for it. It needs no privilege. Kernels
 //! before 6.12 ignore it, and then so do we.
 
+use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
+
 const SHORT_NS: u64 = 100_000;
 const FAVOURED_NICE: i32 = -9;
 
@@ -52,6 +54,25 @@ pub fn set_favoured(kernel_id: i32, is_favoured: bool) {
             libc::setpriority(libc::PRIO_PROCESS, id, nice);
         }
     }
+}
+
+/// The cores that the calling thread may run on.
+pub fn allowed_cores() -> Vec<usize> {
+    let allowed = sched_getaffinity(None).unwrap_or_default();
+    (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect()
+}
+
+/// Nothing changes if the thread has ended, or the cores have been taken from its cpuset.
+pub fn set_cores(kernel_id: i32, cores: &[usize]) {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|&core| set.set(core));
+    _ = sched_setaffinity(Pid::from_raw(kernel_id), &set);
+}
+
+/// The CPU time of one of this process's threads.
+pub fn thread_cpu_time(kernel_id: i32) -> std::time::Duration {
+    // The kernel's encoding of "the scheduler's clock of that thread".
+    super::read_clock(!kernel_id << 3 | 6).unwrap_or_default()
 }
 
 /// Leaving the idle class takes `CAP_SYS_NICE`, or an `RLIMIT_NICE` of 20.

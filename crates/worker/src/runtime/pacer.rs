@@ -56,7 +56,13 @@ impl Pacer {
         let mut bucket = self.bucket.lock();
         let now = lease_clock();
         bucket.update(now, cpu_time(), self.page.rate().min(HIGHEST_RATE));
-        let time = if now + LEASE_MARGIN >= self.page.lease() || bucket.rate <= 0.0 {
+        let time = if now + LEASE_MARGIN >= self.page.lease() {
+            None
+        } else if !self.page.is_paced() {
+            // What the kernel gives beyond the rate was idle, and is not owed.
+            bucket.tokens_s = bucket.tokens_s.max(0.0);
+            return None;
+        } else if bucket.rate <= 0.0 {
             None
         } else {
             Some(bucket.wait(awake.saturating_sub(self.held.load(SeqCst)))?)

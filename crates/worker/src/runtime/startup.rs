@@ -51,6 +51,9 @@ fn start() -> Result<Infallible> {
     if std::os::unix::process::parent_id() != greeting.node_pid {
         node_is_gone();
     }
+    if let Some(path) = &greeting.cgroup {
+        std::fs::write(path, "0").map_err(|error| format!("{}: {error}", path.display()))?;
+    }
     tune_process()?;
     if greeting.short_slices {
         // Runners start with it too. The node takes it from those that never wait.

@@ -76,6 +76,23 @@ fn a_light_job_adds_to_the_demand_of_its_tenants_other_jobs() {
 }
 
 #[test]
+fn the_nodes_work_for_a_tenant_is_its_service_as_far_as_the_kernel_saw_them_run() {
+    let figures = |nodes_cpus: f64| {
+        let mut trace = run();
+        starve(&mut trace, OWNER, 3.0, SPIKE);
+        for it in &mut trace.samples {
+            it.charged_s = vec![0.0, 3.0 * so_far_s(SPIKE, it.at)];
+            let nodes_cpu_s = nodes_cpus * so_far_s(SPIKE, it.at);
+            it.overhead = Some(Overhead { nodes_cpu_s, control_cpu_s: 0.0 });
+        }
+        Figures::of(&trace)
+    };
+    assert_near(figures(3.0).fair_error, 0.5);
+    assert_near(figures(3.0).net.net_error, 0.0);
+    assert_near(figures(1.5).net.net_error, 0.25);
+}
+
+#[test]
 fn a_lapse_delays_the_net_handover() {
     let mut trace = with_a_light_tenant(1.0, SPIKE);
     starve(&mut trace, OWNER, 5.25, Span { from: 60.0, until: 60.1 });

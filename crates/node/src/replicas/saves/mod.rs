@@ -348,7 +348,7 @@ impl Session {
             handle.post(move |session| {
                 session.saves.lines[urgency].end(tenant, Instant::now());
                 session.counters.bytes_replicated += outcome.sent_bytes;
-                session.count_work(job, Work::Checkpoint, outcome.written_bytes);
+                session.count_work(job, Work::Checkpoint, 0);
                 session.saves.rest.note(Instant::now(), !outcome.at_fault.is_empty());
                 outcome.at_fault.into_iter().for_each(|node| session.shun(node));
             });

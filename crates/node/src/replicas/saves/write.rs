@@ -42,14 +42,12 @@ pub struct Outcome {
     /// Those that had no room for a thread.
     pub full: Vec<(ThreadKey, NodeId)>,
     pub sent_bytes: u64,
-    /// Counted once for each holder, this node too.
-    pub written_bytes: u64,
 }
 
 impl Outcome {
     pub fn failed(threads: usize, at_fault: Vec<NodeId>) -> Self {
         let fates = vec![Fate::Failed; threads];
-        Self { fates, at_fault, full: Vec::new(), sent_bytes: 0, written_bytes: 0 }
+        Self { fates, at_fault, full: Vec::new(), sent_bytes: 0 }
     }
 }
 
@@ -75,7 +73,6 @@ struct Crew {
     hurry: Hurry,
     streams: Streams,
     sent_bytes: u64,
-    written_bytes: u64,
 }
 
 pub async fn write(
@@ -86,7 +83,7 @@ pub async fn write(
     holders: &[(Holder, Option<String>)],
     batch: &[(Errand, Save)],
 ) -> Outcome {
-    let mut crew = Crew { sinks: Vec::new(), hurry, streams, sent_bytes: 0, written_bytes: 0 };
+    let mut crew = Crew { sinks: Vec::new(), hurry, streams, sent_bytes: 0 };
     let mut outcome = Outcome::failed(batch.len(), Vec::new());
     match crew.run(node, flow, holders, batch).await {
         Ok(answers) => {
@@ -123,7 +120,7 @@ pub async fn write(
             outcome.at_fault.push(holder);
         }
     }
-    (outcome.sent_bytes, outcome.written_bytes) = (crew.sent_bytes, crew.written_bytes);
+    outcome.sent_bytes = crew.sent_bytes;
     outcome
 }
 
@@ -247,7 +244,6 @@ impl Crew {
     }
 
     async fn deposit(&mut self, deposit: &Deposit, bytes: &[u8]) -> Result<(), Halt> {
-        self.written_bytes += (bytes.len() * self.sinks.len()) as u64;
         for (holder, sink) in &mut self.sinks {
             match sink {
                 Sink::Here(spool) => spool.take(deposit.clone(), bytes).await,

@@ -82,6 +82,7 @@ impl Plan {
                 inputs: &inputs,
                 runners: self.runners,
                 short_slices: true,
+                cgroup: None,
                 backlogs: Default::default(),
             };
             let spawn = if self.tracked { Worker::spawn } else { Worker::spawn_untracked };
