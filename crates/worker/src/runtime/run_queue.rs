@@ -3,6 +3,7 @@
 //! Threads take turns of one slice. A thread that wakes with part of its slice left goes ahead of
 //! those that are merely ready, so one that mostly waits is served at once. Its slice is renewed
 //! only once the others have had theirs, so threads that keep waking each other starve nobody.
+//! Slices are longer while all the threads only compute, since each switch empties the core's caches.
 
 use super::pacer::TICK;
 use super::porter::PORTER;
@@ -17,6 +18,13 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering::*};
 use std::time::Duration;
 
 const SLICE: Duration = Duration::from_millis(8);
+const LONG_SLICE: Duration = Duration::from_millis(128);
+/// A long slice is cut so that every thread has one within this much of a runner's time.
+const LONGEST_ROUND: Duration = Duration::from_secs(8);
+/// Slices are long once a round and this many more have been used up with no thread waiting for another, yielding or napping.
+const CALM_SLICES: u64 = 128;
+/// A thread that wakes this often in one slice is napping. Moves and checkpoints wake any thread once.
+const NAPPING_WAKINGS: u32 = 3;
 /// A thread that was cut short lets this many woken ones by. Where those never let up, it would
 /// otherwise wait until they had all used up their slices.
 const MOST_PASSING: u32 = 16;
@@ -27,8 +35,8 @@ pub struct Turn {
     pub used: Duration,
     /// The value of `Lines::slices` from which it has a new one.
     renewed_at: u64,
-    /// It has woken during this slice.
-    woke: bool,
+    /// How often it has woken during this slice.
+    wakings: u32,
 }
 
 pub struct RunQueue {
@@ -49,6 +57,9 @@ struct Lines {
     ready: VecDeque<Arc<Slot>>,
     /// Counts the slices that were used up.
     slices: u64,
+    /// The count of waits when that last changed, and the value of `slices` from which they are long.
+    waits: u64,
+    long_from: u64,
     idle_runners: Vec<usize>,
 }
 
@@ -76,8 +87,24 @@ impl Lines {
         self.cut_short.pop_front().or_else(|| self.ready.pop_front())
     }
 
+    /// `waits` counts the times that a thread has stopped to wait for another.
+    fn slice(&mut self, waits: u64, runners: usize) -> Duration {
+        if std::mem::replace(&mut self.waits, waits) != waits {
+            self.shorten_slices();
+        }
+        let longest = if self.slices < self.long_from { SLICE } else { LONG_SLICE };
+        (LONGEST_ROUND / (self.ready.len() / runners + 1) as u32).clamp(SLICE, longest)
+    }
+
+    fn shorten_slices(&mut self) {
+        self.long_from = self.slices + CALM_SLICES + self.ready.len() as u64;
+    }
+
     fn send_to_back(&mut self, slot: Arc<Slot>, turn: &mut Turn) {
         self.slices += 1;
+        if turn.wakings >= NAPPING_WAKINGS {
+            self.shorten_slices();
+        }
         self.renew(turn);
         self.ready.push_back(slot);
     }
@@ -86,7 +113,7 @@ impl Lines {
         *turn = Turn {
             used: Duration::ZERO,
             renewed_at: self.slices + self.ready.len() as u64 + 1,
-            woke: false,
+            wakings: 0,
         };
     }
 }
@@ -107,19 +134,23 @@ impl RunQueue {
         if lines.slices >= turn.renewed_at {
             lines.renew(turn);
         }
-        turn.woke = true;
+        turn.wakings = turn.wakings.saturating_add(1);
         if turn.used < SLICE { lines.woken.push_back(slot) } else { lines.send_to_back(slot, turn) }
     }
 
     /// Puts back a thread that could have gone on. It keeps its place if it has slice left.
     pub fn push_displaced(&self, slot: Arc<Slot>, turn: &mut Turn, yielded: bool) {
         let mut lines = self.lines.lock();
-        if turn.used >= SLICE || yielded {
+        if yielded {
+            lines.shorten_slices();
+        }
+        let slice = lines.slice(self.page.waits.load(Relaxed), self.runners.len());
+        if turn.used >= if turn.wakings > 0 { SLICE } else { slice } || yielded {
             lines.send_to_back(slot, turn)
-        } else if turn.woke && turn.used < TICK {
+        } else if turn.wakings > 0 && turn.used < TICK {
             // The tick just happened to fall in its turn.
             lines.woken.push_back(slot)
-        } else if turn.woke {
+        } else if turn.wakings > 0 {
             lines.cut_short.push_back(slot)
         } else {
             lines.ready.push_front(slot)
@@ -200,6 +231,16 @@ impl RunQueue {
 mod tests {
     use super::*;
     use tidewater_model::ThreadId;
+
+    #[test]
+    fn slices_are_long_only_while_no_thread_waits_and_a_round_of_them_is_short() {
+        let mut lines = Lines::default();
+        assert_eq!([0, 1, 1].map(|waits| lines.slice(waits, 2)), [LONG_SLICE, SLICE, SLICE]);
+        lines.slices += CALM_SLICES;
+        assert_eq!(lines.slice(1, 2), LONG_SLICE);
+        lines.ready.extend((0..798).map(|id| Arc::new(Slot::new(ThreadId(id)))));
+        assert_eq!(lines.slice(1, 2), LONGEST_ROUND / 400);
+    }
 
     #[test]
     fn an_endless_line_of_woken_threads_does_not_starve_one_that_was_cut_short() {
