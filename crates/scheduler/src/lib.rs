@@ -12,7 +12,7 @@ mod parameters;
 mod planner;
 mod unsaved;
 
-pub use governor::{Decision, Governor, Headroom, Rate, Sample};
+pub use governor::{Decision, Governor, Headroom, Pinning, Rate, Sample};
 pub use max_min::{Claim, MaxMin};
 pub use meter::Meter;
 pub use planner::{Issued, Plan, Planner, Share, Wait};

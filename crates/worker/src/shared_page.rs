@@ -26,6 +26,8 @@ pub struct Fields {
     mail_room_bytes: AtomicU64,
     /// Another worker would use any CPU that this one leaves.
     pub is_contended: AtomicBool,
+    /// The first so many runners have the best cores, and are called for before the others.
+    pub preferred_runners: AtomicU64,
     /// The worker is exiting because the kernel refused it a runner.
     pub lacks_runners: AtomicBool,
     /// Counts changes of the limits. Runners that are held back sleep on it.

@@ -3,7 +3,14 @@
 # Needs root.
 """A node that offers all its cores must have the kernel divide them, with none left idle, as an ordinary user in a cgroup that
 was delegated to it. It must leave no cgroup behind, even after SIGKILL and a restart. Root is needed only to delegate."""
-import os, pathlib, shutil, signal, subprocess, sys, time
+import os
+import pathlib
+import shutil
+import signal
+import subprocess
+import sys
+import time
+
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
 from kernel_shares import mean_cpus, submit
 from rig import BIN, SCRATCH, Cluster, build, skip, until, verdict

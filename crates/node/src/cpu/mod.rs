@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use tidewater_model::{Job, JobId, TenantId, ThreadKey};
 use tidewater_protocol::wire::control::{CpuAdvice, CpuReport};
-use tidewater_scheduler::{Governor, Headroom, Sample};
+use tidewater_scheduler::{Governor, Headroom, Pinning, Sample};
 use tidewater_worker::{
     Slice, can_leave_idle_class, host::Worker, lease_clock, set_favoured, set_slice,
 };
@@ -62,7 +62,7 @@ pub struct State {
     /// Of those that the kernel has been asked to favour.
     favoured: BTreeSet<u64>,
     /// Of those whose runners each keep to one core.
-    pinned: BTreeSet<u64>,
+    pinned: BTreeMap<u64, Pinning>,
     /// The threads that had errands at the last step, or have begun one since.
     on_errands: BTreeSet<ThreadKey>,
 }
@@ -91,7 +91,7 @@ impl State {
             hungry,
             borrowing,
             favoured: BTreeSet::new(),
-            pinned: BTreeSet::new(),
+            pinned: BTreeMap::new(),
             on_errands: BTreeSet::new(),
         }
     }
@@ -179,11 +179,12 @@ impl Session {
             if is_favoured != was_favoured.contains(&worker.serial) {
                 worker.process.set_favoured(is_favoured);
             }
-            let mut is_pinned = was_pinned.contains(&worker.serial);
-            if rate.is_pinned != is_pinned && worker.process.set_pinned(rate.is_pinned) {
-                is_pinned = rate.is_pinned;
+            let mut pinning = was_pinned.get(&worker.serial).copied();
+            let cores = rate.pinning.map(|it| it.first_core..it.first_core + it.width);
+            if rate.pinning != pinning && worker.process.pin(cores) {
+                pinning = rate.pinning;
             }
-            self.cpu.pinned.extend(is_pinned.then_some(worker.serial));
+            self.cpu.pinned.extend(pinning.map(|it| (worker.serial, it)));
             worker.process.set_rate(rate.cpus);
             worker.process.set_paced(rate.is_paced);
             let is_held = rate.stop || has_lapsed;
@@ -286,6 +287,7 @@ fn sample(now: Duration, job: &Job, worker: &mut Running) -> Sample {
         runnable_now: load.runnable_now,
         waits: load.waits,
         moves: worker.moves,
+        threads: worker.threads as u64,
         is_in_cgroup: worker.process.is_in_cgroup(),
     };
     worker.demand_check.check(now, said, || worker.process.queued_time())

@@ -296,14 +296,16 @@ impl Worker {
         self.runners().for_each(|id| set_favoured(id, is_favoured));
     }
 
-    /// Keeps each runner to one of the caller's cores, or ends that. Says whether they had all started.
-    pub fn set_pinned(&self, is_pinned: bool) -> bool {
+    /// Keeps each runner to one of the caller's cores, or ends that. Threads go to those at these positions first.
+    /// Says whether the runners had all started.
+    pub fn pin(&self, positions: Option<std::ops::Range<usize>>) -> bool {
         let (cores, runners) = (allowed_cores(), Vec::from_iter(self.runners().take(self.runners)));
         if runners.len() < self.runners {
             return false;
         }
-        // The first runner is the busiest, so workers begin at different cores.
-        let own = cores.chunks(1).cycle().skip(self.pid() as usize % self.runners);
+        let (is_pinned, positions) = (positions.is_some(), positions.unwrap_or_default());
+        self.page.preferred_runners.store(positions.len() as u64, Relaxed);
+        let own = cores.chunks(1).cycle().skip(positions.start);
         for (id, core) in runners.into_iter().zip(own) {
             set_cores(id, if is_pinned { core } else { &cores });
         }

@@ -96,6 +96,14 @@ impl Lines {
         (LONGEST_ROUND / (self.ready.len() / runners + 1) as u32).clamp(SLICE, longest)
     }
 
+    /// The last to have become idle, of the first `preferred` runners if any of those has.
+    fn take_idle_runner(&mut self, preferred: usize) -> Option<usize> {
+        match self.idle_runners.iter().rposition(|&runner| runner < preferred) {
+            Some(at) => Some(self.idle_runners.remove(at)),
+            None => self.idle_runners.pop(),
+        }
+    }
+
     fn shorten_slices(&mut self) {
         self.long_from = self.slices + CALM_SLICES + self.ready.len() as u64;
     }
@@ -198,7 +206,8 @@ impl RunQueue {
             if nth >= lines.len() {
                 return;
             }
-            let (idle, any_woken) = (lines.idle_runners.pop(), !lines.woken.is_empty());
+            let preferred = self.page.preferred_runners.load(Relaxed) as usize;
+            let (idle, any_woken) = (lines.take_idle_runner(preferred), !lines.woken.is_empty());
             idle.inspect(|&runner| self.runners[runner].idle.store(0, SeqCst));
             drop(lines);
             if idle == Some(PORTER) {
