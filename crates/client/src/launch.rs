@@ -159,7 +159,12 @@ impl Client {
         let program = self.upload(&program, show)?;
         let mut inputs = self.upload_inputs(files, packs, show)?;
         if !attributes.by_name.is_empty() {
-            inputs.push(self.upload_bytes(ATTRIBUTES, &stored::encode(&attributes), show)?);
+            // It is no file of the user's, so its upload is not shown.
+            inputs.push(self.upload_bytes(
+                ATTRIBUTES,
+                &stored::encode(&attributes),
+                &mut |_| (),
+            )?);
         }
         let env = image.as_ref().map_or(&launch.env, |image| &image.env).clone();
         if let Some(image) = image {
