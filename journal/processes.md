@@ -27,3 +27,37 @@ Jobs of the first release keep their answers, which are in `v1/` beside the tabl
   Its turn always ended at its 64th reading of the clock, and so always under that lock. A busy fibre's turns now go through every length.
 - **A fork read every page of its parent,** and so took a fault for each untouched page of a pthread's 16 MiB stack. It now asks the kernel
   which pages exist.
+- **Two large forks that both made calls all but hung,** since they changed places after every few hundred. A turn that begins with an
+  exchange now lasts for one more call for each page.
+
+## The figures
+
+They are from a busy 32-core virtual machine, on cores that were set aside. Each is the best of 15 series.
+
+| | as a thread | native |
+|---|---|---|
+| `fork`, exit and `wait` | 0.14 ms | 0.23 ms |
+| the same with `execve` of a dynamic program | 1.7 ms | 0.7 ms |
+| a byte to a forked child and back | 0.26 ms | 0.04 ms |
+| with 256 MiB: `fork`; and that byte | 200; 380 ms | 21; 0.03 ms |
+
+In a profile of a shell's loop, about a quarter of the time went on the loader's trapped `cpuid`, and a sixth on mapping windows.
+
+A static program's `pwrite`, `open` with `close`, and message to itself took 2.1 to 2.3, 4.8 to 5.7 and 0.6 to 0.9 µs in two runs. Before,
+they took 2.4, 5.4 to 5.5 and 0.8 µs.
+
+`bwa mem` was run beside a native copy, 11 times, so that both met the same noise. With the nodes' own time it took 1.00 to 1.23 times
+the native CPU time, and the median was 1.06. In a profile, 3.5% of the samples lay outside bwa, and no function had more than 0.4%.
+
+## The Linux Test Project
+
+Its release 20260930 has 709 programs in the folders that were chosen, on files, memory, processes, signals and timers, leaving out
+a few that exhaust the machine. 502 pass natively with no privileges, and **419 of those pass as threads**, unchanged. The first run
+passed 48, since its library needs `/proc/meminfo`, and the next 385. That showed `sendfile`, `splice`, pairs of sockets and
+`/proc/self/maps` to be missing, and `MADV_WIPEONFORK` to be accepted and ignored.
+
+| of the other 83 | |
+|---|---|
+| 37 | are refused with a notice: sockets, leases, seals, timers of CPU time, `MREMAP_FIXED` and so on |
+| 14 | need more of `/proc`, a later kernel, huge pages or two CPUs |
+| 32 | get another answer than Linux's with no notice. Most check which error a wrong call gets. The rest want a fault in a shared or unmapped page, true answers from `mincore`, a lowered limit to bind, a futex's waiters to be requeued, or system time. |

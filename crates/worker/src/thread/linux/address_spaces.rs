@@ -8,6 +8,7 @@ use crate::space::{Family, Snapshot};
 use crate::thread::{Outcome, Stop, Thread, faults::killed};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, mem, ops::Range};
+use tidewater_model::PAGE_BYTES;
 use tidewater_protocol::thread_io::Effects;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -104,6 +105,8 @@ impl Thread {
                 }
                 room => room?,
             };
+            // Moving a page takes about as long as a call, and the turn should be worth that.
+            self.task().free_calls = (room.end - room.start) / PAGE_BYTES;
             let snapshot = Some(self.space.move_out(room)?);
             self.system.address_spaces.others.entry(id).and_modify(|it| it.snapshot = snapshot);
         }

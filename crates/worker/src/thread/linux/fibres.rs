@@ -232,6 +232,9 @@ impl Fibres {
 
     /// A call has ended.
     pub fn count_call(&mut self, has_only_looked: bool) {
+        if self.running.task.free_calls > 0 {
+            return self.running.task.free_calls -= 1;
+        }
         self.looks = if has_only_looked { (self.looks + 1) % LOOKS_PER_TURN } else { 0 };
         self.calls = self.calls.saturating_add(u32::from(self.are_several()));
         let is_due = (has_only_looked && self.looks == 0) || self.calls >= self.most_calls();
@@ -242,7 +245,7 @@ impl Fibres {
     }
 
     pub(super) fn count_clock_read(&mut self) {
-        if self.are_several() {
+        if self.are_several() && self.running.task.free_calls == 0 {
             self.clock_reads = (self.clock_reads + 1) % CLOCK_READS_PER_TURN;
             self.leaving = (self.clock_reads == 0).then_some(Leaving::ForNow);
         }
@@ -403,6 +406,7 @@ impl Thread {
         let running = &mut fibres.running;
         (running.is_cut_short, running.has_looked_in_vain, running.has_timed_out) =
             Default::default();
+        running.task.free_calls = 0;
         let forfeited = running.task.busy_turns.wrapping_mul(CALLS_STRIDE) % CALLS_PER_TURN;
         (fibres.leaving, fibres.calls, self.state.next) = (None, forfeited, Next::BeginTurn);
         self.enter_process(self.state.process.fibres.running.task.process);

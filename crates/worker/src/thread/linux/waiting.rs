@@ -24,6 +24,8 @@ pub struct Task {
     now_ns: Option<u64>,
     /// How many turns it has given up without waiting for anything.
     pub(super) busy_turns: u32,
+    /// So many more calls do not count towards the end of its turn.
+    pub(super) free_calls: u64,
     pub(super) receive: super::receiving::Progress,
     pub(super) pending: Vec<Info>,
     /// The mask to go back to, while a call has one of its own.
