@@ -39,7 +39,13 @@ A third, evictable copy within the rack could at best bring back the first row: 
 
 ## `spike-spot-half`
 
-In one run on a crowded machine, all 190 answers were right. The two nodes used 5.2 s of their notice, and no thread was restored for it. The rack's threads were back 3.6 s after its loss.
+Two runs, on a crowded machine. In both, every answer was right, no thread was restored for the notice, and the rack's threads were back within 3.7 s. **Both missed P4.**
 
-**P4 was missed,** with a `net_error` of 0.245. That was a small tenant whose one-second job was on the rack, and waited out the lease. It never wants more than it gets, so it cannot be repaid.
-The two large tenants were 0.14 and 0.17 short, since the runtime's overhead was 0.13 over the cycle, and a quarter of the CPUs were not served while copies were being made again.
+| the nodes that left had | notice used | `net_error` | `overhead` |
+|---|---|---|---|
+| almost none of the borrower's threads | 5.2 s | 0.245 | 0.13 |
+| most of them | 24.0 s | 0.231 | 0.12 |
+
+In the first, the worst was a small tenant whose one-second job was on the rack, and waited out the lease. It never wants more than it gets, so it cannot be repaid. The two large tenants were 0.14 and 0.17 short, and a quarter of the CPUs were not served while copies were being made again.
+
+In the second, 2 GB left over two links in 14 s, nearly all of it cold, and the copies took 10 s more. The borrower had only 0.4 CPUs for 8 s of that. Why is not known.

@@ -25,3 +25,15 @@ A timer that answered the first would have thrown its advice away, and an overlo
 ## Reading the catalog
 
 A read of 256 chunks could be 128 MiB, and was sent to another member after 150 ms, and again, while the first went on. A read is now 8 MiB at most, and is not repeated while its reply is arriving.
+Over links of about 30 MB/s, a catalog of 48 MiB used to cross 4.7 times. Its test now demands under 1.5.
+
+## What is left
+
+`spike-1000` was cut to 300 nodes and 60,000 threads, and run on 10 cores. That was too few: 1,000 tasks wanted them, 350 leases were lost, and no job ended in time. So it says only where the controllers' 0.7 CPUs went.
+
+| work | part of the samples |
+|---|---|
+| Placing lost threads, under the lock. Nearly all of it surveys the cluster anew for each job, and again each time that the count of its threads doubles. | 13% |
+| Advising nodes, under the lock | 5% |
+| Describing jobs and nodes for the API, under the lock | 5% |
+| Planning | 2% |
