@@ -53,7 +53,10 @@ impl Session {
         let price = self.price(key);
         let copy = Some(&self.threads.get(&key)?.copy).filter(|it| !it.suspension.is_paused())?;
         let bytes = self.quota.wanted_by(key).max(price.map_or(0, |it| it.bytes));
-        let is_ahead = matches!(copy.wishes.need, Some((Need::Memory { is_exact: false, .. }, _)));
+        let is_ahead = matches!(
+            copy.wishes.need,
+            Some((Need::Memory { is_exact: false, .. } | Need::Loan(_), _))
+        );
         let thread = copy.started.then_some((key.thread, copy.charge_bytes));
         let has_quota = price.is_none_or(|it| it.bytes == 0);
         let is_possible =

@@ -71,9 +71,7 @@ impl MemoryShares {
                 _ if room.is_out_of_searches() => {}
                 _ => plan.turned_away.push(claimant.id),
             }
-            if !self.clocks.has_just_given_way(claimant.id) {
-                bytes += resume(&mut room, claimant, &mut plan);
-            }
+            bytes += resume(&mut room, claimant, &mut plan);
             plan.earmarks.extend((bytes > 0).then_some((claimant.id, bytes)));
         }
         if let Some(owner) =
@@ -115,6 +113,9 @@ fn resume(room: &mut Room, claimant: &Claimant, plan: &mut Plan) -> u64 {
     let (mut resumed, mut awaited_bytes) = (Vec::new(), 0);
     for unit in threads.chunks(if claimant.job.is_coupled { threads.len().max(1) } else { 1 }) {
         let bytes = unit.iter().map(|thread| thread.bytes).sum();
+        if claimant.has_just_given_way() && !room.has_plenty_for(bytes) {
+            break;
+        }
         let mut claimant = claimant.asking(room, bytes, true, claimant.waited_s);
         // Half stay, to exchange mail with those that come.
         if !resumed.is_empty()

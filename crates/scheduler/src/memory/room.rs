@@ -173,8 +173,9 @@ impl<'a> Room<'a> {
 
     /// An owner that has had to take memory back is likely to want more. Only small threads make way for that.
     pub fn widen_margin(&mut self, owner: &Claimant) {
-        while self.slack_bytes() < self.margin_bytes
-            && let lack_bytes = (self.margin_bytes - self.slack_bytes()) as u64
+        while !self.do_all_fit
+            && self.pool_bytes < self.margin_bytes
+            && let lack_bytes = (self.margin_bytes - self.pool_bytes) as u64
             && let Some((group, Ground::Weight)) = self.best_victim(owner, None, lack_bytes)
             && self.cost_bytes(group) <= self.margin_bytes as u64
         {
@@ -185,6 +186,11 @@ impl<'a> Room<'a> {
     /// Whether the nodes have so much free between them, beyond the margin.
     pub fn can_spare(&self, bytes: u64) -> bool {
         self.slack_bytes() >= bytes as i64 + i64::from(!self.do_all_fit) * self.margin_bytes
+    }
+
+    /// Whether a thread is small, and leaves twice the margin free.
+    pub fn has_plenty_for(&self, bytes: u64) -> bool {
+        bytes as i64 <= self.margin_bytes.min(self.slack_bytes() - 2 * self.margin_bytes)
     }
 
     /// What could be granted with every node left room for moves.

@@ -78,7 +78,8 @@ impl<'a> Claimant<'a> {
     pub fn precedence(&self, other: &Self) -> Ordering {
         let overdue_s =
             |it: &Self| f64::from(it.job.suspended_bytes > 0) * (it.waited_s - HORIZON_S).max(0.0);
-        (self.level.total_cmp(&other.level))
+        (self.has_just_given_way().cmp(&other.has_just_given_way()))
+            .then(self.level.total_cmp(&other.level))
             .then(overdue_s(other).total_cmp(&overdue_s(self)))
             .then(self.job.submitted_at_s.total_cmp(&other.job.submitted_at_s))
     }
@@ -111,6 +112,10 @@ impl<'a> Claimant<'a> {
     pub fn lot(&self, choice: usize) -> u64 {
         let takes_turns = self.may_displace_own_job && self.waited_s >= IDLE_TURN_S;
         u64::from(takes_turns) * self.snapshot.lot(choice as u64)
+    }
+
+    pub fn has_just_given_way(&self) -> bool {
+        self.clocks.has_just_given_way(self.id)
     }
 
     pub fn may_touch(&self, group: &Group) -> bool {
