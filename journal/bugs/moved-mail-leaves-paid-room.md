@@ -9,7 +9,7 @@ each move emptied room that the next rank filled again.
 
 **Fix.** Each rise of a debt counts against all the room that the worker then has (`Debt` in `node/src/memory/mail_debt.rs`). Counting the whole debt would have had every worker of the job seek quota and memory for the same mail.
 
-**What is left.** By reading, a room that has been vacated shrinks and gives its quota back. If another node takes that before the debtor does, it can vacate its own room too, once.
+**A second way,** found by reading: a room that has been vacated shrinks and gives its quota back, and another node could take that before the debtor did. The ledger now keeps quota for debts before it lets any other room grow.
 
 **Test.** `tests/cases/mail/moved-mail-leaves-paid-room.py` grows the room first, so it has no race. It failed in 6 runs of 6 before the fix, and passed in 12 of 12 after. The older case then passed in 24 of 24.
 

@@ -1,6 +1,6 @@
 # Threads' records can take far more of a disk than their tenant's quota
 
-This bug is open.
+This is fixed for right programs, and open for hostile ones.
 
 **How it shows.** A thread's record has its mail. Threads that take turns at the room for mail, and are each saved during their turn, take that room once each on their holders' disks.
 A worker that has been taken over needs no turns: it can give each thread a record of twice its own size. The quota of threads times that of memory is the only bound.
@@ -20,7 +20,9 @@ A worker that has been taken over needs no turns: it can give each thread a reco
 - *Have the node add each record to its thread's [peak](freed-memory-is-needed-again.md).* The node measures records itself, so no lie escapes that. But a peak is only counted, and a capture cannot be refused for it.
   Mail that is both saved and still held would count twice, and so crowd out a right program's allocations.
 
-None of these has been built. A whole fix seems to need two of them together: the worker's count, so that no right program passes a bound, and holders that refuse well beyond that bound.
+**Fix.** A node adds up its job's large records. Once they pass the mail that the worker holds by half the quota, each new one has the oldest saved afresh (`node/src/memory/saved_mail.rs`). Nothing waits, and nothing is refused.
+
+**What is left.** A tenant escapes that by moving its threads, or by lying in its worker. A whole fix seems to need two of them together: the worker's count, so that no right program passes a bound, and holders that refuse well beyond that bound.
 The holders would have to know each tenant's quota and number of workers, and allow for a quota that has been lowered.
 
-**Test.** `tests/cases/security/records-fill-the-disk.py`, which is expected to fail.
+**Test.** `tests/cases/security/records-fill-the-disk.py`.

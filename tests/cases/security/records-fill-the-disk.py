@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """Under a quota of 64 MiB, 32 ranks in turn are saved with 12 MiB of mail. Their checkpoints should take no more than four times the quota on a disk.
-But each thread's record is bounded by the size of its worker, and nothing bounds their sum.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 

@@ -229,6 +229,7 @@ impl Session {
             if purpose == Purpose::Checkpoint {
                 self.thread(key).copy.note_capture(&capture);
                 self.thread(key).copy.suspension.on_captured(capture.has_output);
+                self.note_saved_mail(key, capture.rest_bytes);
             }
             let _ = answer.send(capture);
         }

@@ -39,6 +39,7 @@ pub struct Hosted {
     /// A fault may have made any of its threads late.
     pub is_set_back: bool,
     pub can_never_fit: bool,
+    pub saved_mail: crate::memory::saved_mail::SavedMail,
     /// Where its threads would go if the tenant had to shrink, and what part to each node.
     pub retreat: Vec<(NodeId, f64)>,
     pub billets: Billets,
@@ -103,6 +104,7 @@ impl Session {
                 has_quota: true,
                 is_set_back: false,
                 can_never_fit: false,
+                saved_mail: Default::default(),
                 retreat: Vec::new(),
                 billets: Billets::default(),
                 files: None,

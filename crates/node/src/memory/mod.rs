@@ -4,7 +4,7 @@
 //! |---|---|
 //! | what the leader is told, and reclaims | [`reservations`] |
 //! | threads | [`quota`], [`peaks`] |
-//! | messages | [`mail_room`], [`mail_debt`], [`unread`], [`stalls`] |
+//! | messages | [`mail_room`], [`mail_debt`], [`saved_mail`], [`unread`], [`stalls`] |
 //! | the node's own | [`overhead`], [`log_room`], [`file_caches`], [`kept_programs`] |
 //! | when it runs short | [`shortage`], [`mappings`], [`suspension`], [`shut_out`] |
 //! | workers that take more | [`warden`] |
@@ -20,6 +20,7 @@ pub mod overhead;
 pub mod peaks;
 pub mod quota;
 pub mod reservations;
+pub mod saved_mail;
 pub mod shortage;
 pub mod shut_out;
 pub mod stalls;

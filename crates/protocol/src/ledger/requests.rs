@@ -127,12 +127,37 @@ impl Ledger {
         if let Some(awaited) = self.doubt(account, want) {
             return Grant::Later(awaited);
         }
-        if !want.need.fits_in(self.left(want.tenant)) {
+        let left = self.left_for(asker, want);
+        if !want.need.fits_in(left) {
             self.decide_past_quota(asker, want, now)
         } else if want.need.bytes > self.free_bytes_for(want) {
             self.decide_in_full_cluster(asker, want, capacity.absent_bytes, now)
         } else {
-            Grant::Granted(want.need + self.lease_ahead(account, want))
+            Grant::Granted(want.need + self.lease_ahead(account, want, left))
+        }
+    }
+
+    fn left_for(&self, asker: Asker, want: &Want) -> Amount {
+        self.left(want.tenant) - self.debts_before(asker, want)
+    }
+
+    /// Mail that has moved without quota is paid for before another node's room grows. Otherwise that room
+    /// could take the quota which the mail has left behind, and its mail could move on in turn.
+    fn debts_before(&self, asker: Asker, want: &Want) -> Amount {
+        let debts = self.table.usage(Some(want.tenant))[Class::MailDebt];
+        let is_debtor = |session| {
+            self.table
+                .rows(session)
+                .iter()
+                .any(|it| it.class == Class::MailDebt && it.job == Some(want.job))
+        };
+        match asker {
+            Asker::Node(session, _)
+                if !want.is_essential && debts.bytes > 0 && !is_debtor(session) =>
+            {
+                debts
+            }
+            _ => Amount::ZERO,
         }
     }
 
@@ -163,7 +188,7 @@ impl Ledger {
     }
 
     fn decide_past_quota(&mut self, asker: Asker, want: &Want, now: Duration) -> Grant {
-        let (scope, left) = (Some(want.tenant), self.left(want.tenant));
+        let (scope, left) = (Some(want.tenant), self.left_for(asker, want));
         let Account { name, quota, .. } = &self.accounts[&want.tenant];
         let lacks_threads = want.need.threads > left.threads;
         let reason = if lacks_threads {
@@ -181,7 +206,8 @@ impl Ledger {
                 Size(quota.bytes)
             )
         };
-        let lacking_bytes = (self.held(want.tenant) + want.need - *quota).bytes;
+        let lacking_bytes =
+            (self.held(want.tenant) + self.debts_before(asker, want) + want.need - *quota).bytes;
         let class = match lacks_threads {
             // It is a loan for inline children, which can be done without.
             true if !want.is_essential => return Grant::Refused(reason),
@@ -304,14 +330,13 @@ impl Ledger {
     }
 
     /// As much of `extra` as leaves plenty for every other node, unless the tenant is short.
-    fn lease_ahead(&self, account: &Account, want: &Want) -> Amount {
+    fn lease_ahead(&self, account: &Account, want: &Want, left: Amount) -> Amount {
         let mut pending = self.pending.range((want.tenant, Asker::Node(SessionId(0), 0))..);
         let is_short = pending.next().is_some_and(|((tenant, _), _)| *tenant == want.tenant);
         if is_short || account.restoring > 0 || account.has_too_many_remains() {
             return Amount::ZERO;
         }
-        let (left, free_bytes) = (self.left(want.tenant), self.free_bytes_for(want));
-        let left = Amount { bytes: left.bytes.min(free_bytes), ..left } - want.need;
+        let left = Amount { bytes: left.bytes.min(self.free_bytes_for(want)), ..left } - want.need;
         let parts = 4 * (self.table.sessions() as u64 + 1);
         let extra = Amount {
             threads: want.extra.threads.min(left.threads / parts),

@@ -459,3 +459,15 @@ fn nobody_is_refused_threads_that_were_lent_after_the_last_recall() {
     answer_recall(&mut ledger, A, &[]);
     assert_eq!(spawn(&mut ledger), Grant::Granted(threads(1)));
 }
+
+#[test]
+fn quota_that_moved_mail_has_left_behind_goes_to_that_mail_and_to_no_other() {
+    let mut ledger = ledger();
+    let debtor = [row(Class::Pinned, 600), row(Class::MailDebt, 300)];
+    let mail = [Want { is_essential: false, ..want(Amount::bytes(300)) }];
+    ledger.sync(A, &debtor, &[], NOW);
+    assert_eq!(ledger.sync(B, &[], &mail, NOW), [RECALL]);
+    answer_recall(&mut ledger, A, &debtor);
+    refusal(ledger.sync(B, &[], &mail, NOW).remove(0));
+    assert_eq!(ledger.sync(A, &debtor, &mail, NOW), [Grant::Granted(Amount::bytes(300))]);
+}
