@@ -26,6 +26,8 @@ const RESERVE_DIVISOR: u64 = 64;
 const BUFFER_BYTES: u64 = 16 << 20;
 /// Even on a small node, a checkpoint may buffer this much if it is free.
 const LEAST_PAGE_BUFFER_BYTES: u64 = 128 << 20;
+/// Those buffers leave up to this part of the node free, so that small requests need wait for no disk.
+const KEPT_DIVISOR: u64 = 16;
 /// A worker's own heap and stacks, and the room for mail that it has for nothing.
 const WORKER_BYTES: u64 = (2 << 20) + FREE_BYTES;
 /// A thread's record and its first page tables.
@@ -104,11 +106,16 @@ impl Session {
     }
 
     /// Takes a buffer from `held_bytes` towards `wanted_bytes`, out of what is free. Threads may have
-    /// to wait for that memory, so one buffer gets only a part of the node's.
+    /// to wait for that memory, so one buffer gets only a part of the node's, and all leave some free.
     pub fn lease_page_buffer(&self, held_bytes: u64, wanted_bytes: u64) -> Lease {
         let most_bytes = (self.node.spec.memory_bytes / 4).max(LEAST_PAGE_BUFFER_BYTES);
         let more_bytes = wanted_bytes.min(most_bytes).saturating_sub(held_bytes);
-        self.overhead.page_buffers.take(more_bytes.min(self.vacant_bytes()))
+        let kept_bytes =
+            (self.soon_free_bytes() / 2).min(self.node.spec.memory_bytes / KEPT_DIVISOR);
+        let spare_bytes = self
+            .vacant_bytes()
+            .saturating_sub(kept_bytes.saturating_add(self.quota.wanted_bytes()));
+        self.overhead.page_buffers.take(more_bytes.min(spare_bytes))
     }
 
     /// The caller has found that much free.

@@ -24,6 +24,8 @@ const MOST_JOINED: usize = 256;
 /// Nobody waits for such exits, so they are saved and recorded in batches, this far apart.
 const JOINED_BATCH: Duration = Duration::from_millis(50);
 const RETRY: Duration = Duration::from_millis(50);
+/// A request that has waited this long is logged.
+const LONG_WAIT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct State {
@@ -312,7 +314,12 @@ impl Session {
         self.purse(key).spend(key.job, price);
         let thread = self.thread(key);
         thread.quota += price;
-        thread.copy.wishes.need = None;
+        if let Some((_, since)) = thread.copy.wishes.need.take()
+            && now > since + LONG_WAIT
+        {
+            let (waited, awaited) = (now - since, thread.copy.wishes.awaited);
+            tracing::info!(?waited, ?awaited, "thread {key} has been granted {}", Size(more_bytes));
+        }
         self.command(key, answer);
     }
 
