@@ -32,3 +32,21 @@ hold one large borrower, every demand fits the sum, so nobody would be beyond a 
 | A waiting allocation displaces its tenant's running jobs after a turn | Not built. Every job of a batch would start, and fill the disks. | It waits for them to end. |
 
 While threads are on disk, a thirty-second of the memory is kept free, so that a small job need wait for no checkpoint.
+
+## `spike-full-half`
+
+Each row is one run with a new seed, on a machine that other work crowded, and other changes to the planner and the data path came between them.
+So the rows do not show what each change gains by itself.
+
+| with | `net_share_first_s` | `net_lapses` | `net_error` | `all_back_s` | `short_job_delay_p99_s` |
+|---|---|---|---|---|---|
+| The first version | 3.4 | 0.74 | 0.33 | 19.7 | 4.7 |
+| No moves for memory that suspensions are about to free | 3.0 | 0.62 | 0.16 | 21.8 | 2.1 |
+| No suspensions for the margin while everything fits. Moves had made nodes look full, and 130 threads were suspended again after the spike. | 2.4 | 0.45 | 0.34 | 13.7 | 6.6 |
+| Checkpoints' buffers leave some of a full node's free memory | 3.2 | 0.66 | 0.16 | 11.8 | 2.0 |
+
+No job failed in any. The owner has all its memory after about 5 s. Every thread is given a node within 2 s of the spike's end, and the rest of
+`all_back_s` is restoring and loading pages.
+
+Many lapses come with over 4 GiB of checkpoints in the 25 s after the owner has its memory. Those are probably the first cuts of the owner's jobs, whose
+threads stand still for want of buffers, but that was not shown. The planner also moves the owner's ranks late in the spike, which costs more suspensions.

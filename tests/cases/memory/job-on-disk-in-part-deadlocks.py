@@ -11,7 +11,7 @@ with Cluster(nodes=2, memory="200MiB") as cluster:
     cluster.call("tenant", "add", "owner")
     borrower = start(cluster, 12, 18, 4, 2000, options=("--recovery", "thread"))
     owner = start(cluster, 2, 55, 1, 1000000, options=("--tenant", "owner"))
-    suspended = info(cluster, borrower)["suspended_threads"]
+    suspended = info(cluster, borrower).get("suspended_threads", 0)
     demand(0 < suspended < 12, f"{suspended} of the borrower's 12 ranks were suspended")
     demand_right_end(cluster, borrower, 12, 4, limit=120)
     demand(not info(cluster, owner)["waiting"], "the owner was disturbed")
