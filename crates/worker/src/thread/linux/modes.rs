@@ -80,7 +80,7 @@ impl Thread {
         Ok(0)
     }
 
-    fn set_mode(&mut self, node: Node, shown: u16, delivered: u16) {
+    pub(super) fn set_mode(&mut self, node: Node, shown: u16, delivered: u16) {
         let is_own = match &node {
             Node::Folder(path) => self.state.process.tree.made.contains_key(path),
             other => matches!(other, Node::Written(_) | Node::Input(_) | Node::Object(_)),

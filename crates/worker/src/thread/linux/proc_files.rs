@@ -104,6 +104,7 @@ impl Thread {
         self.space.block_mut(&block)[..len].copy_from_slice(text.as_bytes());
         let file = self.state.process.tree.create_nameless();
         (self.contents(file).blocks, self.contents(file).len) = (vec![block], len as u64);
+        self.set_mode(Node::Written(file), 0o444, 0o444);
         Ok(Node::Written(file))
     }
 }
