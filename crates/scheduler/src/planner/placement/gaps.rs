@@ -46,7 +46,9 @@ impl Gaps {
                 && lots().any(|lot| jobs[lot.job].is_spread);
 
             let site = &mut layout.survey.sites[at];
-            let (idle, gaps) = (1.0 - site.used_cpus / site.cpus, &mut site.imbalance.gaps);
+            // CPU that goes unused while threads queue for it has been taken by the node or by strangers.
+            let idle = 1.0 - site.used_cpus.max(site.queued_cpus) / site.cpus;
+            let gaps = &mut site.imbalance.gaps;
             if is_covered {
                 *gaps = Self::default();
                 continue;

@@ -256,14 +256,19 @@ impl Goal {
         // Only a change of layout may use up the dead band. A correction that did would lead to another.
         let is_refilled =
             Vec::from_iter(self.has.iter().zip(&self.wants).map(|(has, wants)| *has < wants / 2.0));
+        // One cold move costs as much as ten warm ones, so a packing may leave machines twice as uneven.
+        let packing_slack = 2.0 * DEAD_BAND * self.wants.iter().copied().fold(0.0, f64::max);
         for (index, size) in self.lots.clone() {
             let from = layout.survey.lots[index].at;
             if !gives[from] {
                 continue;
             }
             for (to, warm) in layout.survey.lots[index].warm.clone() {
-                let is_change = is_refilled[to] || self.wants[from] == 0.0;
-                let slack = |site| if is_change { self.slack(site) } else { 0.5 };
+                let slack = |site| match is_refilled[to] {
+                    _ if self.wants[from] == 0.0 => packing_slack.max(0.5),
+                    true => self.slack(site),
+                    false => 0.5,
+                };
                 let amount = (self.excess(from) + slack(from)).min(slack(to) - self.excess(to));
                 if !gives[to] && self.wants[to] > 0.0 && layout.may_move(index) {
                     let threads =
