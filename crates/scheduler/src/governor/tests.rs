@@ -237,6 +237,17 @@ fn what_moves_take_is_not_reported_as_a_slow_machine() {
 }
 
 #[test]
+fn workers_have_the_whole_node_again_a_second_after_moves() {
+    let mut node = Node::new(4.0, &[1.0], &[(0, 9)]);
+    node.machine_cpus = 1.0;
+    node.run(3000);
+    node.governor.note_moves(node.now);
+    node.machine_cpus = 64.0;
+    node.run(1000);
+    assert!(node.run(250)[0] >= 3.9);
+}
+
+#[test]
 fn a_tenant_that_floods_a_full_machine_pays_for_it_and_its_neighbour_does_not() {
     for flood in [0.5, 1.0, 4.0] {
         let mut node = Node::new(4.0, &[1.0, 1.0], &[(0, 9), (1, 9)]);
