@@ -33,4 +33,13 @@ Fault campaigns have only small threads, so their build stripes any copy of 64 K
 | 2 cores | 1.01, 0.52 | 1.91, 0.95 |
 | 4 cores | 1.08, 0.33 | 3.21, 0.97 |
 
-A move of 64 KiB went from 1.53 ms of CPU to 1.18.
+Three more runs gave 1.27 GB/s before, and 1.00 and 1.21 after, on one core; and 1.18 before, and 2.09 and 1.12 after, on two. The last of each was under a profiler.
+So a single core may have lost a little. Nodes of eight cores were not measured. While 540 jobs were drained onto one node, it had up to 151 kernel threads before, and 21 after.
+
+**Two targets are missed.**
+
+- The nodes' CPU for each GB is 1.2 to 1.7 times that of a plain copy, against 1.2 to 1.4 before and a target of 0.9. That leaves out the source's freeing of the memory.
+  The largest part, 22%, is the kernel's zeroing of each new small page. AES is 14%, so aws-lc could save about 6% at the price of a large C library, and
+  it was left out. The copies into and out of TLS records are 2%, and were left in. Huge pages are the next thing to try.
+- A move of 64 KiB went from 1.53 ms of CPU to 1.18, against a target of a quarter. The streams take 44% of that, the sessions 26% and the workers 30%, with no
+  function above 4%. Offers now leave together, but a lane still freezes and releases one thread at a time.

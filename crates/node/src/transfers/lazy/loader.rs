@@ -3,7 +3,8 @@
 //! A few readers serve all that is waited for. Tenants take turns. Within a tenant, checkpoints' indexes
 //! go first, since a move waits for each. Then come pages that threads have asked for: small requests and
 //! then small threads first, which keeps the sum of all waits least. Nobody starves, since each page is
-//! loaded only once. Preloads get what is left of the disk.
+//! loaded only once. Preloads get what is left of the disk. They read more than their threads will soon
+//! use, so while landed threads keep asking for pages, all are skipped but those that a move must wait for.
 //!
 //! One more reader brings in all the rest while the node is quiet, so that a thread does not stay at the
 //! mercy of a disk. It goes slowly unless a core stands idle.
@@ -28,6 +29,8 @@ const MOST_READERS: usize = 8;
 const SMALL_BYTES: u64 = 160 << 10;
 /// Preloads take a core each from a quick disk, and leave the other readers free for those who wait.
 const MOST_PRELOADERS: usize = 3;
+/// Preloads are skipped for this long after a thread has asked for pages.
+const IN_DEMAND_FOR: Duration = Duration::from_millis(100);
 /// The node is quiet once nothing has been moved or asked for during this long.
 const QUIET_AFTER: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -53,6 +56,7 @@ struct Queues {
     /// Those of them that are on a preload.
     preloaders: usize,
     busy_at: Option<Instant>,
+    demanded_at: Option<Instant>,
     /// Every thread with unloaded pages, and when it landed. While there is one, it has a reader.
     later: VecDeque<(Target, Instant)>,
 }
@@ -94,6 +98,10 @@ impl Loader {
         }
     }
 
+    pub(super) fn is_in_demand(&self) -> bool {
+        self.queues.lock().demanded_at.is_some_and(|at| at.elapsed() < IN_DEMAND_FOR)
+    }
+
     /// Has a reader open a checkpoint.
     pub fn open(&self, tenant: TenantId, open: impl FnOnce() + Send + 'static) {
         self.ask(tenant, Rank::Index, Box::new(|_| open()));
@@ -106,6 +114,9 @@ impl Loader {
     fn ask(&self, tenant: TenantId, rank: Rank, read: Read) {
         let queues = &mut *self.queues.lock();
         queues.requests += 1;
+        if matches!(rank, Rank::Pages { .. }) {
+            queues.demanded_at = Some(Instant::now());
+        }
         let (line, most_readers) = match rank {
             Rank::Preload => (&mut queues.preloads, MOST_PRELOADERS),
             _ => (&mut queues.asked, MOST_READERS),

@@ -43,13 +43,14 @@ pub struct PreloadWait {
     begun: oneshot::Receiver<()>,
     ended: oneshot::Receiver<()>,
     bytes: u64,
+    is_urgent: bool,
 }
 
 impl PreloadWait {
     /// The disk turns to a preload only when no thread that has landed waits for it. So a move that can
     /// wait for that does not add its thread to a queue.
-    pub async fn until_ready(self, is_urgent: bool) {
-        let (to_begin, to_end) = match is_urgent {
+    pub async fn until_ready(self) {
+        let (to_begin, to_end) = match self.is_urgent {
             true => (Duration::ZERO, SHORT_WAIT),
             false => (
                 LONGEST_WAIT,
@@ -70,6 +71,7 @@ impl Preload {
         errand: &Errand,
         mut checkpoint: Checkpoint,
         unchanged: &PageSet,
+        is_urgent: bool,
     ) -> (Self, PreloadWait) {
         checkpoint.drop_record();
         let held = unchanged.intersection(checkpoint.present());
@@ -83,13 +85,17 @@ impl Preload {
             let (checkpoint, progress) =
                 (Arc::downgrade(&this.checkpoint), Arc::downgrade(&this.progress));
             node.loader.preload(errand.tenant, move |buffer| {
+                // Reading each awaited first chunk lets such moves go a few at a time.
+                let is_awaited = begin.is_some() && !is_urgent;
                 drop(begin);
-                load(&own, &errand, &checkpoint, &progress, &pages, buffer);
+                if is_awaited || !own.loader.is_in_demand() {
+                    load(&own, &errand, &checkpoint, &progress, &pages, buffer);
+                }
                 drop(end);
             });
         }
         let bytes = this.held.bytes();
-        (this, PreloadWait { begun, ended, bytes })
+        (this, PreloadWait { begun, ended, bytes, is_urgent })
     }
 
     pub fn held(&self) -> &PageSet {
@@ -148,8 +154,8 @@ mod tests {
     async fn a_busy_disk_holds_up_only_the_moves_that_can_wait() {
         let goes_ahead = async |is_urgent| {
             let ((_begin, begun), (_end, ended)) = (oneshot::channel(), oneshot::channel());
-            let wait = PreloadWait { begun, ended, bytes: 1 << 20 };
-            timeout(LONGEST_WAIT / 10, wait.until_ready(is_urgent)).await.is_ok()
+            let wait = PreloadWait { begun, ended, bytes: 1 << 20, is_urgent };
+            timeout(LONGEST_WAIT / 10, wait.until_ready()).await.is_ok()
         };
         assert!(goes_ahead(true).await && !goes_ahead(false).await);
     }

@@ -73,14 +73,13 @@ impl Inflow {
         reach(Step::Accepted);
         self.receipts.send(Receipt::Accepted { offer: self.id, post_copy: node.post_copy });
         if !offer.unchanged.is_empty() {
-            let is_urgent = offer.is_urgent;
             let (held, wait) = self.preload(&node, offer).await.unzip();
             self.receipts.send(Receipt::Held(self.id, held.unwrap_or_default()));
             // A thread that is withdrawn meanwhile must let go of its checkpoint.
             let (id, receipts) = (self.id, self.receipts.clone());
             drop(self);
             if let Some(wait) = wait {
-                wait.until_ready(is_urgent).await;
+                wait.until_ready().await;
                 receipts.send(Receipt::Preloaded(id));
             }
         }
@@ -97,7 +96,8 @@ impl Inflow {
         let checkpoint = opened.await.ok()???;
         // The source may have tired of waiting, and be sending every page.
         let mut state = Some(self.state.lock()).filter(|it| !it.have_pages_come)?;
-        let (preload, wait) = Preload::start(node, &self.errand, checkpoint, &offer.unchanged);
+        let (preload, wait) =
+            Preload::start(node, &self.errand, checkpoint, &offer.unchanged, offer.is_urgent);
         Some((state.preload.insert(preload).held().clone(), wait))
     }
 
