@@ -15,8 +15,8 @@ regrowth, where every thread runs at once and they all queue for the disk. Those
 ## What was built
 
 - The destination reads the checkpoint into the prepared thread from the offer until the release. Large reads in order cost far less than scattered ones.
-- An urgent move waits 25 ms for that, and is lazy about the rest. A move is urgent if its job is giving up the node, memory is short, or a user asked for it.
-- Any other move also waits until the disk has turned to it, which it does only when no landed thread is waiting. The disk so sets the pace of a regrowth.
+- A user's move waits 25 ms for that, and is lazy about the rest. At first, so did one that makes room.
+- A move that only evens out the load also waits until the disk has turned to it, which it does only when no landed thread is waiting. The disk so sets the pace of a regrowth.
 - Checkpoints' indexes are read ahead of all pages, and several at once. A lane used to open them one after another, behind the loads.
 - The background reader waits for a second of quiet, and wakes the worker once for a thread, and not for each chunk.
 - The worker frees a departed thread 2 MiB at a time, between commands. A kernel thread for that would have been one more in every worker, and its `munmap` would still hold the lock that the next arrival needs.
@@ -41,7 +41,8 @@ with over 170 threads on each node. Both point to placement and shares.
 
 Pauses in the regrowth fell, but those in the handover rose, and on the slowest disk all did. A preload reads nine times what this borrower will soon use, and
 one node's preloads delayed the faults of the others on the same disk. So a node now skips preloads for 100 ms after any of its threads has asked for pages,
-except for the first chunk of a move that waits. The table is from before that change.
+except for the first chunk of a move that waits. And since the handover gained nothing, **a move that makes room is wholly lazy again.**
+The table is from before those two changes.
 
 Eager loading was not run again. [It packed in 4.3 to 5.3 s](lazy-loading.md#eager-against-lazy), with a p99 pause of 51 ms.
 

@@ -13,6 +13,7 @@
 
 use crate::postcopy::Postcopy;
 use crate::precopy::Precopy;
+use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use tidewater_model::PageSet;
 
@@ -21,6 +22,17 @@ pub const LONG_PAUSE_BYTES: u64 = 16 << 20;
 /// The first answer to a fault is short, so that the thread need not wait for much else.
 const FAULT_BYTES: u64 = 32 << 10;
 const POSTCOPY_BYTES: u64 = 256 << 10;
+
+/// Why a thread moves, which decides how long it may wait for its destination's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Urgency {
+    /// Its job is giving up the node, or memory is short there.
+    MakesRoom,
+    /// A user waits for it.
+    Requested,
+    /// It only evens out the load, so it does better to run on than to wait for pages.
+    Balances,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {

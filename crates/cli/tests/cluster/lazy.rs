@@ -110,14 +110,14 @@ fn a_page_that_is_written_during_the_move_is_not_overwritten_by_the_preload() {
     let cluster = TestCluster::start(2);
     let job = cluster.submit(&Launch {
         checkpoint_every: Some(Duration::from_secs(1)),
-        ..launch(&rust("scribble"), 1, &["64", "64", "16", "random"])
+        ..launch(&rust("scribble"), 1, &["64", "64", "4", "random"])
     });
     cluster.lines(job, 1);
-    for _ in 0..4 {
+    until("three moves have been warm", || {
         await_checkpoint(&cluster);
         cluster.move_on(job);
-    }
+        arrivals(&cluster).iter().filter(|it| it.sent_bytes < it.size_bytes).count() >= 3
+    });
     cluster.next_lines(job, 2);
-    assert!(arrivals(&cluster).iter().any(|it| it.sent_bytes < it.size_bytes));
     assert_eq!(cluster.threads_restored(), 0);
 }

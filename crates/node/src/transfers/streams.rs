@@ -10,6 +10,7 @@ use tidewater_protocol::chain::{Refusal, Save, Stamp, Summary};
 use tidewater_protocol::durability::History;
 use tidewater_protocol::entry::{Holder, Seat};
 use tidewater_protocol::lineage::Position;
+use tidewater_protocol::migration::Urgency;
 use tidewater_transport::{BulkReader, BulkWriter};
 
 /// The first frame of every stream.
@@ -73,8 +74,7 @@ pub struct Offer {
     pub history: History,
     /// Pages that have not changed since `history.base`, if the destination holds that checkpoint.
     pub unchanged: PageSet,
-    /// Someone waits for it to be gone, so it should not wait long for the destination's disk.
-    pub is_urgent: bool,
+    pub urgency: Urgency,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -18,6 +18,7 @@ mod tests;
 
 use crate::entry::Seat;
 use crate::lanes;
+use crate::migration::Urgency;
 use batch::Batch;
 use progress::Progress;
 use std::collections::{BTreeMap, BTreeSet};
@@ -142,11 +143,16 @@ impl Dispatcher {
         Some(self.batches[self.batch_of.get(&key)?].route)
     }
 
-    /// Whether a user ordered the thread's move, or nearly all of its job's `threads` here are to go.
-    pub fn is_urgent(&self, key: ThreadKey, threads: usize) -> bool {
+    /// Its job has so many `threads` on this node.
+    pub fn urgency(&self, key: ThreadKey, threads: usize) -> Urgency {
         let of_its_job = self.batches.values().filter(|batch| batch.route.job == key.job);
-        let leaving: usize = of_its_job.map(Batch::len).sum();
-        leaving >= threads - threads / 10 || self.route(key).is_some_and(|it| it.order.is_none())
+        if self.route(key).is_some_and(|it| it.order.is_none()) {
+            Urgency::Requested
+        } else if of_its_job.map(Batch::len).sum::<usize>() >= threads - threads / 10 {
+            Urgency::MakesRoom
+        } else {
+            Urgency::Balances
+        }
     }
 
     /// The thread may have become free to go.

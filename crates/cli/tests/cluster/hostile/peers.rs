@@ -91,7 +91,7 @@ fn empty_offer(id: OfferId, charge_bytes: u64) -> Offer {
         mail_bytes,
         history: History::newborn(id.epoch),
         unchanged,
-        is_urgent: true,
+        urgency: tidewater_protocol::migration::Urgency::Requested,
     }
 }
 

@@ -14,13 +14,14 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tidewater_model::PageSet;
+use tidewater_protocol::migration::Urgency;
 use tidewater_storage::Checkpoint;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-/// Even an urgent move waits this long, since the others in its lane wait at the same time.
+/// A user's move waits this long, and the others in its lane wait at the same time.
 const SHORT_WAIT: Duration = Duration::from_millis(25);
-/// Any other waits for as long as a disk of this speed would take,
+/// One that balances waits for as long as a disk of this speed would take,
 const SLOW_BYTES_PER_S: f64 = 500e6;
 /// and never for longer than this. The thread takes no checkpoints meanwhile.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
@@ -43,16 +44,17 @@ pub struct PreloadWait {
     begun: oneshot::Receiver<()>,
     ended: oneshot::Receiver<()>,
     bytes: u64,
-    is_urgent: bool,
+    urgency: Urgency,
 }
 
 impl PreloadWait {
     /// The disk turns to a preload only when no thread that has landed waits for it. So a move that can
     /// wait for that does not add its thread to a queue.
     pub async fn until_ready(self) {
-        let (to_begin, to_end) = match self.is_urgent {
-            true => (Duration::ZERO, SHORT_WAIT),
-            false => (
+        let (to_begin, to_end) = match self.urgency {
+            Urgency::MakesRoom => return,
+            Urgency::Requested => (Duration::ZERO, SHORT_WAIT),
+            Urgency::Balances => (
                 LONGEST_WAIT,
                 SHORT_WAIT + Duration::from_secs_f64(self.bytes as f64 / SLOW_BYTES_PER_S),
             ),
@@ -71,7 +73,7 @@ impl Preload {
         errand: &Errand,
         mut checkpoint: Checkpoint,
         unchanged: &PageSet,
-        is_urgent: bool,
+        urgency: Urgency,
     ) -> (Self, PreloadWait) {
         checkpoint.drop_record();
         let held = unchanged.intersection(checkpoint.present());
@@ -79,14 +81,15 @@ impl Preload {
         let this = Self { checkpoint: checkpoint.into(), held, progress: progress.into() };
         let ((begin, begun), (end, ended)) = (oneshot::channel(), oneshot::channel());
         let (mut begin, end) = (Some(begin), Arc::new(end));
-        for pages in this.held.chunks(CHUNK_BYTES) {
+        // In a handover, preloads only took the disk and the cores from the moves: `journal/preloading.md`.
+        for pages in this.held.chunks(CHUNK_BYTES).take_while(|_| urgency != Urgency::MakesRoom) {
             let (own, errand, begin, end) =
                 (node.clone(), errand.clone(), begin.take(), end.clone());
             let (checkpoint, progress) =
                 (Arc::downgrade(&this.checkpoint), Arc::downgrade(&this.progress));
             node.loader.preload(errand.tenant, move |buffer| {
                 // Reading each awaited first chunk lets such moves go a few at a time.
-                let is_awaited = begin.is_some() && !is_urgent;
+                let is_awaited = begin.is_some() && urgency == Urgency::Balances;
                 drop(begin);
                 if is_awaited || !own.loader.is_in_demand() {
                     load(&own, &errand, &checkpoint, &progress, &pages, buffer);
@@ -95,7 +98,7 @@ impl Preload {
             });
         }
         let bytes = this.held.bytes();
-        (this, PreloadWait { begun, ended, bytes, is_urgent })
+        (this, PreloadWait { begun, ended, bytes, urgency })
     }
 
     pub fn held(&self) -> &PageSet {
@@ -152,11 +155,11 @@ mod tests {
 
     #[tokio::test]
     async fn a_busy_disk_holds_up_only_the_moves_that_can_wait() {
-        let goes_ahead = async |is_urgent| {
+        let goes_ahead = async |urgency| {
             let ((_begin, begun), (_end, ended)) = (oneshot::channel(), oneshot::channel());
-            let wait = PreloadWait { begun, ended, bytes: 1 << 20, is_urgent };
+            let wait = PreloadWait { begun, ended, bytes: 1 << 20, urgency };
             timeout(LONGEST_WAIT / 10, wait.until_ready()).await.is_ok()
         };
-        assert!(goes_ahead(true).await && !goes_ahead(false).await);
+        assert!(goes_ahead(Urgency::Requested).await && !goes_ahead(Urgency::Balances).await);
     }
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use tidewater_model::{NodeId, PageSet, ThreadKey};
 use tidewater_protocol::custody::Phase;
 use tidewater_protocol::entry::{Op, Seat};
+use tidewater_protocol::migration::Urgency;
 use tidewater_protocol::wire::worker::MAIL_REPORT_BYTES;
 
 impl Session {
@@ -22,7 +23,7 @@ impl Session {
         self.node.loader.stand_aside();
         let errand = self.begin_errand(key, Kind::Departure);
         let mail_bytes = self.mail_to_offer(key);
-        let is_urgent = self.is_departure_urgent(key);
+        let urgency = self.urgency(key);
         let thread = self.thread(key);
         let intend = thread.custody.leave(to);
         let copy = &thread.copy;
@@ -33,18 +34,19 @@ impl Session {
             mail_bytes,
             history: copy.keeper.history(),
             unchanged: PageSet::default(),
-            is_urgent,
+            urgency,
         };
         let warm = copy.warm_nodes().any(|node| node == to.node);
         self.petition(key, intend);
         Cargo { errand, offer, warm, timeout: self.hosted(key.job).offer_timeout }
     }
 
-    /// A user or a shortage of memory waits for the thread, or its job is giving up this node. Other moves
-    /// only even out the load, and the thread does better to run on here than to wait for a disk there.
-    fn is_departure_urgent(&mut self, key: ThreadKey) -> bool {
+    fn urgency(&mut self, key: ThreadKey) -> Urgency {
         let threads = self.worker(key.job).map_or(0, |worker| worker.threads);
-        self.quota.wanted_bytes() > 0 || self.dispatcher().is_urgent(key, threads)
+        match self.quota.wanted_bytes() {
+            0 => self.dispatcher().urgency(key, threads),
+            _ => Urgency::MakesRoom,
+        }
     }
 
     /// The destination may only be slow to fetch the job's files, so the next offer gets longer.

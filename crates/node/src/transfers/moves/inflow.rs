@@ -97,7 +97,7 @@ impl Inflow {
         // The source may have tired of waiting, and be sending every page.
         let mut state = Some(self.state.lock()).filter(|it| !it.have_pages_come)?;
         let (preload, wait) =
-            Preload::start(node, &self.errand, checkpoint, &offer.unchanged, offer.is_urgent);
+            Preload::start(node, &self.errand, checkpoint, &offer.unchanged, offer.urgency);
         Some((state.preload.insert(preload).held().clone(), wait))
     }
 
