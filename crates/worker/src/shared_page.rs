@@ -21,13 +21,9 @@ pub struct Fields {
     /// A hash of the name of the machine that the node declares.
     pub machine: AtomicU64,
     rate_bits: AtomicU64,
-    /// Not zero while the kernel holds the worker to its share, so that it need not.
-    unpaced: AtomicU64,
     mail_room_bytes: AtomicU64,
     /// Another worker would use any CPU that this one leaves.
     pub is_contended: AtomicBool,
-    /// The first so many runners have the best cores, and are called for before the others.
-    pub preferred_runners: AtomicU64,
     /// The worker is exiting because the kernel refused it a runner.
     pub lacks_runners: AtomicBool,
     /// Counts changes of the limits. Runners that are held back sleep on it.
@@ -61,8 +57,16 @@ pub struct Fields {
     /// How many threads wait, and still expect an answer from a particular thread.
     pub expectant_threads: AtomicU64,
     file_cache_room_bytes: AtomicU64,
+    /// Not zero while the kernel holds the worker to its share, so that it need not.
+    unpaced: AtomicU64,
+    /// The first so many runners have the best cores, and are called for before the others.
+    pub preferred_runners: AtomicU64,
     pub chute: Chute,
 }
+
+// `tests/programs/native/hostile.c` writes to this word.
+#[cfg(test)]
+const _: () = assert!(std::mem::offset_of!(Fields, mappings) == 145 * 8);
 
 impl Fields {
     pub fn set_lease(&self, deadline: Duration) {
