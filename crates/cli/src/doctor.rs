@@ -70,10 +70,10 @@ pub fn run() -> Result<()> {
 fn show_cpu_shares() -> Result<()> {
     match tidewater_node::probe_cgroups() {
         Ok(version) => show::line(format_args!(
-            "ok       cgroup v{version}: the kernel will keep tenants' shares on a node that offers all its cores"
+            "ok       cgroup v{version}: with `--cgroups`, the kernel will keep tenants' shares on a node that offers all its cores"
         ))?,
         Err(why) => show::line(format_args!(
-            "missing  cgroups: a node started from this shell will pace its workers, which leaves some CPU idle \
+            "missing  cgroups: a node started from this shell will pace its workers, even with `--cgroups` \
              ({why:#}); it takes a delegated cgroup, which the supplied systemd unit has"
         ))?,
     }

@@ -68,9 +68,13 @@ pub struct Args {
     /// Make threads that need memory wait for the link, to see what parking on the disk buys
     #[arg(long, env = "TIDEWATER_NO_PARKING")]
     pub no_parking: bool,
-    /// Have workers pace themselves, even where the kernel could keep tenants' shares of the CPUs
-    #[arg(long, env = "TIDEWATER_NO_CGROUPS")]
-    pub no_cgroups: bool,
+    // With this, up to 5% more of the CPU is used, and a job in lockstep beside a borrower had a
+    // `net_error` of 0.02 against 0.15. It is off because on three random loads the worst-served
+    // tenant was 2 to 5 points further from its share than with pacing. Turn it on where long jobs
+    // matter more than short ones. See journal/kernel-shares.md.
+    /// Have the kernel keep tenants' shares of the CPUs, if this node offers all its cores and may make cgroups
+    #[arg(long, env = "TIDEWATER_CGROUPS")]
+    pub cgroups: bool,
     // Forcing a method gains little. At best `post` paused a swept heap for 19 ms against 29, and
     // `stop` and `post` send each byte once, where `auto` sent up to 22% more. None is forced by
     // default, because each paused some heap for 750 ms or more where `auto` took under 50. Force

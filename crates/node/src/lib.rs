@@ -146,7 +146,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     }
     let spec = args.spec(name, endpoint.local_addr(), features.cpu, chains.disk_id());
     let disk = Arc::<disk_watch::DiskWatch>::default();
-    let tenants = Arc::new(cpu::tenants::Tenants::new(spec.cpus, !args.no_cgroups));
+    let tenants = Arc::new(cpu::tenants::Tenants::new(spec.cpus, args.cgroups));
     let node = Arc::new(Node {
         inflows: Default::default(),
         pool: pool::Pool::new(spec.cpus, tenants.clone()),

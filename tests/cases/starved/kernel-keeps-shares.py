@@ -34,7 +34,7 @@ def check():
     program = build(pathlib.Path(__file__).with_name("loads.c"))
     cluster = Cluster(nodes=1, cpus=2)
     cluster.commands["node0"][0] = shutil.copy(BIN, SCRATCH)
-    cluster.commands["node0"].append("--single-machine")
+    cluster.commands["node0"] += ["--single-machine", "--cgroups"]
     subprocess.run(["chown", "-R", str(NOBODY), delegated, SCRATCH], check=True)
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:2]))
     cluster.wrappers["node0"] = ["sh", "-c", f'echo $$ > {delegated}/cgroup.procs && exec "$@"', "sh", "taskset", "-c", cores,

@@ -49,7 +49,7 @@ impl Tenants {
             tokio::task::spawn_blocking(move || cgroup::wait_until(|| origin.sweep()));
         }
         let enter = || {
-            anyhow::ensure!(may_use_cgroups, "it was started with --no-cgroups");
+            anyhow::ensure!(may_use_cgroups, "it was started without --cgroups");
             anyhow::ensure!(cpus == cores as f64, "it offers {cpus} CPUs, and runs on {cores}");
             NodeGroup::enter(cores)
         };
