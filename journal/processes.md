@@ -29,6 +29,8 @@ Jobs of the first release keep their answers, which are in `v1/` beside the tabl
   which pages exist.
 - **Two large forks that both made calls all but hung,** since they changed places after every few hundred. A turn that begins with an
   exchange now lasts for one more call for each page.
+- **An alarm rang 50 s late in a rank that waited for messages,** as an independent audit found, since time in a receive ended no turn.
+  A receive now waits only until a timer or another process is due.
 
 ## The figures
 

@@ -104,6 +104,29 @@ static void memory_is_shared(void) {
     CHECK(status_of(child, 0) == 0 && !strcmp(text, "xbz") && !munmap(text, 3) && !munmap(shared, 4096));
 }
 
+static void mapped_files_grow(void) {
+    int file = memfd_create("growing", 0);
+    char *small = ftruncate(file, 10) ? NULL : mmap(NULL, 10, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    small[100] = 1;
+    CHECK(!ftruncate(file, 5) && !ftruncate(file, 1 << 20) && pwrite(file, "y", 1, 9000) == 1);
+    char *large = mmap(NULL, 1 << 20, PROT_READ, MAP_SHARED, file, 0);
+    CHECK(pwrite(file, "x", 1, 0) == 1 && *small == 'x' && *large == 'x' && !large[100] && large[9000] == 'y');
+    CHECK(!munmap(small, 10) && !close(file) && *large == 'x' && !munmap(large, 1 << 20));
+}
+
+static void *hold(void *mutex) {
+    return pthread_mutex_lock(mutex), sem_post(&ticked), pause(), NULL;
+}
+static void mutexes_outlive_their_process(void) {
+    pthread_mutex_t *mutex = map(4096, PROT_READ | PROT_WRITE, MAP_SHARED);
+    pthread_mutexattr_t kind;
+    pthread_mutexattr_init(&kind), pthread_mutexattr_setpshared(&kind, 1), pthread_mutexattr_setrobust(&kind, 1);
+    pthread_mutex_init(mutex, &kind);
+    pid_t child = fork();
+    if (!child) _exit(pthread_create(&(pthread_t){0}, NULL, hold, mutex) || sem_wait(&ticked));
+    CHECK(status_of(child, 0) == 0 && pthread_mutex_trylock(mutex) == EOWNERDEAD && !pthread_mutex_unlock(mutex) && !munmap(mutex, 4096));
+}
+
 static void children_end_in_every_way(char *program) {
     pid_t child = fork();
     while (!child) pause();
@@ -197,6 +220,7 @@ int main(int argc, char **argv) {
     CHECK(!sem_init(&ticked, 0, 0) && !sigaltstack(&(stack_t){alternate, 0, sizeof alternate}, NULL));
     for (int round = 0; round < atoi(argv[1]); round++) {
         memory_is_private(), memory_is_shared(), children_end_in_every_way(argv[0]);
+        mapped_files_grow(), mutexes_outlive_their_process();
         handlers_run(), events_arrive(), bytes_are_spliced(), files_have_links();
         printf("round %d\n", round), fflush(stdout);
     }

@@ -9,9 +9,18 @@ from collections.abc import Sequence
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from rig import SCRATCH, WITHOUT_USERFAULTFD, Cluster, cannot_tell, skip, until, verdict
+from rig import (
+    SCRATCH,
+    WITHOUT_USERFAULTFD,
+    Cluster,
+    build,
+    cannot_tell,
+    skip,
+    until,
+    verdict,
+)
 
-__all__ = ["SCRATCH", "Cluster", "skip", "until", "verdict"]
+__all__ = ["SCRATCH", "Cluster", "build", "skip", "until", "verdict"]
 
 Word = str | int | Path
 HERE = Path(__file__).resolve().parent

@@ -45,6 +45,7 @@ mod stop;
 mod tests;
 
 pub use inline::Note;
+pub use limits::NEWS_PATIENCE;
 pub(crate) use log::final_charge;
 pub use luggage::{LostLuggage, Luggage};
 pub use receive::{Envelope, UNTIL_NEWS};

@@ -51,6 +51,11 @@ pub struct Layout {
 pub struct Block(Range<u64>);
 
 impl Block {
+    pub fn append(&mut self, next: Self) {
+        assert_eq!(self.0.end, next.0.start);
+        self.0.end = next.0.end;
+    }
+
     /// Takes its first `len` bytes off it.
     pub fn split_to(&mut self, len: u64) -> Self {
         assert!(len <= self.len());
@@ -360,6 +365,11 @@ impl Layout {
 
     pub fn extents(&self) -> &[Extent] {
         &self.extents
+    }
+
+    /// Whether `range` is free, and reserved for nobody.
+    pub fn is_gap(&self, range: &Range<u64>) -> bool {
+        self.gaps.contains(range)
     }
 
     pub fn find_free(&self, len: u64) -> Option<Range<u64>> {

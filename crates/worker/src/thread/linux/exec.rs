@@ -148,6 +148,7 @@ impl Thread {
         let stack_start = stack.start.min(stack.end - needs.stack_bytes);
         self.afford_instead(needs.private_bytes + (stack.start - stack_start), fx)?;
         let room = self.find_room(needs.room_bytes, fx)?;
+        self.end_other_fibres()?;
         let unmapped = self.release_memory()?;
         self.space.start_afresh(stack_start, needs.executable_stack)?;
         self.start_address_space(None);
@@ -171,6 +172,7 @@ impl Thread {
         self.afford_instead(needs.private_bytes + needs.stack_bytes, fx)?;
         let room = self.find_room(below + needs.room_bytes + heap_bytes, fx)?;
 
+        self.end_other_fibres()?;
         let unmapped = self.release_memory()?;
         let stack = room.start + below - needs.stack_bytes..room.start + below;
         let heap = room.end - heap_bytes..room.end;

@@ -50,7 +50,7 @@ impl Thread {
     pub(in crate::thread) fn end_process(&mut self, status: i32, fx: &mut Effects) -> Outcome<()> {
         self.require(0, u64::MAX)?;
         let number = self.system.processes.running.number;
-        self.end_other_fibres();
+        self.end_other_fibres()?;
         self.end_fibre()?;
         self.delete_timers(true);
         let unmapped = self.release_memory()?;

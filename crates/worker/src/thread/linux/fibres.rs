@@ -196,6 +196,17 @@ impl Fibres {
             })
     }
 
+    /// When a timer or another process next needs the turn. It is 0 if one of those is ready.
+    pub(super) fn next_need_ns(&self) -> Option<u64> {
+        let others = self
+            .all()
+            .filter(|it| it.task.process != self.running.task.process && !it.has_looked_in_vain);
+        others
+            .filter_map(|it| it.wait.map_or(Some(0), |wait| wait.until_ns))
+            .chain(self.expiry_ns)
+            .min()
+    }
+
     pub(super) fn is_one_preempted(&self) -> bool {
         self.others.iter().any(|(fibre, _)| fibre.preempted.is_some())
     }
@@ -510,11 +521,8 @@ impl Thread {
     }
 
     pub(super) fn end_fibre(&mut self) -> Outcome {
-        let Fibre { robust_list, id_address, .. } = self.state.process.fibres.running;
-        for word in self.abandon_mutexes(robust_list, self.fibre_id() as u32)? {
-            self.wake_sharers(word, None, 1);
-            self.hand_mutex_over(word, libc::FUTEX_OWNER_DIED)?;
-        }
+        let Fibre { number, robust_list, id_address, .. } = self.state.process.fibres.running;
+        self.release_mutexes(number, robust_list)?;
         // As on Linux, a bad address is ignored.
         if self.space.put(id_address, &[0; 4]).is_ok() {
             self.wake_sharers(id_address, None, usize::MAX);
@@ -523,15 +531,29 @@ impl Thread {
         Ok(0)
     }
 
-    /// Ends those of the running process.
-    pub(super) fn end_other_fibres(&mut self) {
+    fn release_mutexes(&mut self, fibre: u32, robust_list: u64) -> Outcome<()> {
+        for word in self.abandon_mutexes(robust_list, self.id_of(fibre) as u32)? {
+            self.wake_sharers(word, None, 1);
+            self.hand_mutex_over(word, libc::FUTEX_OWNER_DIED)?;
+        }
+        Ok(())
+    }
+
+    /// Ends those of the running process, which must still have its memory.
+    pub(super) fn end_other_fibres(&mut self) -> Outcome<()> {
         let Fibres { running, others, .. } = &mut self.state.process.fibres;
-        others.retain(|(fibre, _)| fibre.task.process != running.task.process);
+        let ended: VecDeque<_>;
+        (ended, *others) =
+            others.drain(..).partition(|it| it.0.task.process == running.task.process);
+        let lists =
+            ended.iter().map(|it| &it.0).chain([&*running]).map(|it| (it.number, it.robust_list));
+        Vec::from_iter(lists)
+            .into_iter()
+            .try_for_each(|(number, list)| self.release_mutexes(number, list))
     }
 
     /// For `execve`. The running fibre becomes its process's first, and keeps only its signals and its CPU time.
     pub(super) fn reset_fibres(&mut self) {
-        self.end_other_fibres();
         let fibres = &mut self.state.process.fibres;
         let Fibre { signals, cpu_ns, mut task, .. } = mem::take(&mut fibres.running);
         (task.alternate_stack, task.last_fault) = (None, None);

@@ -8,6 +8,8 @@
 //! But a fibre that had to be preempted would keep the turn for a whole slice. So if only such fibres are ready,
 //! a receive's first look waits for as long as that would take.
 //!
+//! Nor does a receive wait past the time at which a timer or another process needs the turn.
+//!
 //! Once every ready fibre has looked in vain, the last waits for news on any stream, and then they all
 //! look again. So their thread counts as blocked, and a sender that must get ahead of it can.
 
@@ -18,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use std::{mem, time::Duration};
 use tidewater_abi::{GATE_ADDRESS, Receive};
 use tidewater_model::{Behaviour, ThreadId};
-use tidewater_protocol::thread_io::{Effects, Envelope, MailError, UNTIL_NEWS};
+use tidewater_protocol::thread_io::{Effects, Envelope, MailError, NEWS_PATIENCE, UNTIL_NEWS};
 
 /// When a receive that may take several turns times out.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -44,13 +46,28 @@ impl Thread {
         timeout_ns: u64,
         fx: &mut Effects,
     ) -> Outcome<Result<Envelope, MailError>> {
-        let only_looks = self.state.process.fibres.is_one_delayed();
+        let fibres = &self.state.process.fibres;
+        let (is_one_delayed, need_ns) = (fibres.is_one_delayed(), fibres.next_need_ns());
+        let spare_time = match need_ns {
+            Some(at_ns @ 1..) => {
+                Some(Duration::from_nanos(at_ns.saturating_sub(self.call_time_ns(fx)?)))
+            }
+            _ => None,
+        };
+        let only_looks = is_one_delayed || need_ns.is_some();
         let is_timed = (1..Receive::UNTIL_STALLED).contains(&timeout_ns);
         let takes_turns = only_looks || self.state.process.fibres.running.deadline.is_some();
         let left_ns =
             if is_timed && takes_turns { self.time_left_ns(timeout_ns, fx)? } else { timeout_ns };
         let is_endless = timeout_ns >= Receive::UNTIL_STALLED;
         let timeout = match only_looks {
+            true if let Some(spare) = spare_time.filter(|_| !is_one_delayed) => {
+                Some(if is_endless && spare >= NEWS_PATIENCE {
+                    UNTIL_NEWS
+                } else {
+                    spare.min(Duration::from_nanos(left_ns))
+                })
+            }
             true if is_endless && self.state.process.fibres.others_need_mail() => Some(UNTIL_NEWS),
             true if self.behaves_as(Behaviour::V2) && !self.task().receive.has_looked => {
                 Some(self.cost_of_giving_way().min(Duration::from_nanos(left_ns)))
@@ -62,6 +79,10 @@ impl Thread {
 
         let fibres = &mut self.state.process.fibres;
         let deadline = fibres.running.deadline.take();
+        fibres.running.task.now_ns = None;
+        if spare_time == Some(Duration::ZERO) {
+            fibres.leaving = Some(Leaving::ForNow);
+        }
         let has_stalled =
             mem::take(&mut fibres.running.task.receive).has_stalled || self.io.has_stalled;
         if timeout == Some(UNTIL_NEWS) {

@@ -16,6 +16,8 @@ use tidewater_protocol::thread_io::Effects;
 
 /// For each process. They are in the record.
 const MOST_MAPPINGS: usize = 4096;
+/// A file's block goes where this much is free after it, if it can, so that a longer mapping need not move it.
+const GROWING_ROOM_BYTES: u64 = 1 << 30;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct SharedMapping {
@@ -57,17 +59,41 @@ impl Thread {
                 (touched.start, held.start) = (touched.end, held.end);
             }
         }
+        let len = part.end.max(held.end) - held.start;
+        let (layout, spaces) = (self.space.layout(), &self.system.address_spaces);
+        let last_mapped = blocks[touched.clone()].iter().rposition(|it| spaces.has_mapped(it));
+        let should_stay = |end: u64| {
+            last_mapped.is_some()
+                || layout.is_gap(&(end..end + GROWING_ROOM_BYTES / 2))
+                || layout.find_free(len + GROWING_ROOM_BYTES).is_none()
+        };
         let file = match file {
-            Some(file) if touched.len() == 1 && part.end <= held.end => file,
-            _ if blocks[touched.clone()]
-                .iter()
-                .any(|it| self.system.address_spaces.has_mapped(it)) =>
+            Some(file)
+                if let [only] = &blocks[touched.clone()]
+                    && part.end <= held.end
+                    && should_stay(only.addresses().end) =>
             {
-                return Ok(None);
+                file
+            }
+            Some(file) if let Some(last) = last_mapped => {
+                let first = blocks[touched.start].addresses();
+                let room = first.end..first.start + len;
+                if last > 0 || !self.space.layout().is_gap(&room) {
+                    return Ok(None);
+                }
+                self.afford(part.end.saturating_sub(held.end), fx)?;
+                let parts =
+                    self.contents(file).blocks.drain(touched.start + 1..touched.end).collect();
+                let joined = self.space.join_blocks(parts, room)?;
+                self.contents(file).blocks[touched.start].append(joined);
+                file
             }
             _ => {
                 self.afford(part.end.saturating_sub(held.end), fx)?;
-                let room = self.find_room(part.end.max(held.end) - held.start, fx)?;
+                let room = self.find_room(len, fx)?;
+                let roomy =
+                    file.and_then(|_| self.space.layout().find_free(len + GROWING_ROOM_BYTES));
+                let room = roomy.map_or(room, |it| it.start..it.start + len);
                 let file = file.unwrap_or_else(|| self.state.process.tree.create_nameless());
                 let parts = self.contents(file).blocks.drain(touched.clone()).collect();
                 let joined = self.space.join_blocks(parts, room)?;

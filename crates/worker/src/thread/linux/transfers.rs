@@ -322,7 +322,8 @@ impl Thread {
             self.contents(file).blocks.push(block);
         } else if len < old_len {
             self.free_blocks(file, len, fx)?;
-            self.fill_with_zeros(file, len..old_len);
+            // A mapping may have stored in the rest of the last page.
+            self.fill_with_zeros(file, len..old_len.next_multiple_of(PAGE_BYTES));
         }
         self.contents(file).len = len;
         self.io.note_changed_file();

@@ -21,7 +21,7 @@ pub struct Task {
     /// Set once the call in hand has had to wait.
     pub(super) call: Option<Call>,
     /// The clock, if this try at the call has read it.
-    now_ns: Option<u64>,
+    pub(super) now_ns: Option<u64>,
     /// How many turns it has given up without waiting for anything.
     pub(super) busy_turns: u32,
     /// So many more calls do not count towards the end of its turn.
