@@ -30,6 +30,8 @@ hold one large borrower, every demand fits the sum, so nobody would be beyond a 
 | A deadlock's victim keeps its claim by weight | Two tenants' rings of two ranks, with room for one ring, swapped every 5 s. One made 3 rounds in 37 s, and the other none. | The victim sits out a turn. |
 | Threads take turns first in, first out | By reading: mail passes only between two threads that are both in memory, and in a fixed rotation they may never be. | At most half leave in a turn, chosen at random. |
 | A waiting allocation displaces its tenant's running jobs after a turn | Not built. Every job of a batch would start, and fill the disks. | It waits for them to end. |
+| Only suspended threads get turns | An independent audit cancelled a suspended job behind a later one. Its thread was restored as a lost one, and waited until that job ended. | Lost threads get turns too. |
+| `suspend` restores a lost thread, and then saves it | In the same audit it never returned, since there was no room. | The thread is left on disk. |
 
 While threads are on disk, a thirty-second of the memory is kept free, so that a small job need wait for no checkpoint.
 

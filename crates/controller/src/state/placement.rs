@@ -64,6 +64,9 @@ impl State {
     }
 
     fn try_to_place(&mut self, job: JobId) {
+        if self.stays_lost(job) {
+            return self.job_mut(job).unplaceable = Some("the job has been suspended".into());
+        }
         let wait = self.place_job_somewhere(job).err();
         self.jobs.entry(job).and_modify(|job| job.unplaceable = wait.map(|it| it.to_string()));
     }

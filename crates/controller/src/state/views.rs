@@ -179,6 +179,7 @@ impl State {
                     self.lost_upload(job)
                         .or(awaited)
                         .or_else(|| self.unreached_host(id))
+                        .or_else(|| self.why_suspended(id, tally).filter(|_| self.stays_lost(id)))
                         .or_else(|| self.why_unfit(id, tally.unplaced))
                         .or_else(|| self.awaited_room(id))
                         .or_else(|| why_waiting(job, tally, load.unsaved_threads))

@@ -60,6 +60,12 @@ impl Directory {
         successors(from(JobId(0)), move |job| from(JobId(job.0 + 1)))
     }
 
+    pub fn jobs_with_unhoused_threads(&self) -> impl Iterator<Item = JobId> {
+        let first = |job| ThreadKey { job, thread: ThreadId(0) };
+        let from = move |job| Some(self.sizes.range(first(job)..).next()?.0.job);
+        successors(from(JobId(0)), move |job| from(JobId(job.0 + 1)))
+    }
+
     pub fn recovers_as_a_whole(&self, job: JobId) -> bool {
         self.entries(job).next().is_some_and(|(_, entry)| entry.committed().is_some())
     }

@@ -23,7 +23,7 @@ struct JobClock {
     turn_began_s: f64,
     /// Its oldest request that still waits was made.
     short_s: Option<f64>,
-    /// It came to have suspended threads, or some of them were resumed.
+    /// It came to have threads that wait on disk, or some of them were resumed.
     suspended_s: Option<f64>,
     /// It came to be short of memory, as it has been ever since.
     wanting_s: Option<f64>,
@@ -59,8 +59,7 @@ impl Clocks {
                 clock.short_s = Some(clock.short_s.unwrap_or(now_s).min(request.made_s));
                 self.requests.insert(key, request);
             }
-            clock.suspended_s =
-                (job.suspended_bytes > 0).then(|| clock.suspended_s.unwrap_or(now_s));
+            clock.suspended_s = job.waits_on_disk().then(|| clock.suspended_s.unwrap_or(now_s));
             clock.wanting_s = (job.wanted_bytes() > 0).then(|| clock.wanting_s.unwrap_or(now_s));
             clock.gave_way_s = match clock.gave_way_s {
                 Some(_) if job.is_suspending => Some(now_s),

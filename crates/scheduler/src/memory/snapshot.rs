@@ -52,6 +52,8 @@ pub struct Job {
     /// The first of its threads that wait to be resumed, and what all of them need.
     pub suspended: Vec<SuspendedThread>,
     pub suspended_bytes: u64,
+    /// A thread of it that is being restored has found no room. Its shortage goes from node to node.
+    pub is_unhoused: bool,
     /// The nodes that cannot run it, in order. They need be given only if it waits for memory.
     pub unfit: Vec<usize>,
 }
@@ -76,6 +78,10 @@ pub struct Group {
 }
 
 impl Job {
+    pub(super) fn waits_on_disk(&self) -> bool {
+        self.suspended_bytes > 0 || self.is_unhoused
+    }
+
     pub(super) fn wanted_bytes(&self) -> u64 {
         let short_bytes: u64 = self.shortages.iter().map(|(_, it)| it.bytes).sum();
         short_bytes + self.unborn_bytes + self.suspended_bytes

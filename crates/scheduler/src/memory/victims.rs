@@ -77,7 +77,7 @@ impl<'a> Claimant<'a> {
 
     pub fn precedence(&self, other: &Self) -> Ordering {
         let overdue_s =
-            |it: &Self| f64::from(it.job.suspended_bytes > 0) * (it.waited_s - HORIZON_S).max(0.0);
+            |it: &Self| f64::from(it.job.waits_on_disk()) * (it.waited_s - HORIZON_S).max(0.0);
         (self.has_just_given_way().cmp(&other.has_just_given_way()))
             .then(self.level.total_cmp(&other.level))
             .then(overdue_s(other).total_cmp(&overdue_s(self)))
@@ -155,6 +155,6 @@ impl<'a> Claimant<'a> {
             return Some(Ground::Deadlock);
         }
         // A request waits for its tenant's running jobs to end. Otherwise all would start, and fill the disks.
-        (is_own_tenant && self.job.suspended_bytes > 0).then_some(Ground::Turn)
+        (is_own_tenant && self.job.waits_on_disk()).then_some(Ground::Turn)
     }
 }

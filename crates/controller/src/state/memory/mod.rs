@@ -61,6 +61,12 @@ impl State {
         self.jobs.get(&job).is_some_and(|it| it.history.is_suspended) && self.may_run_on(job)
     }
 
+    /// Whether such a job's lost threads are left on disk, since there may be no room to restore them first.
+    pub(super) fn stays_lost(&self, job: JobId) -> bool {
+        self.is_held_on_disk(job)
+            && (self.directory.unhoused(job).next().is_some() || self.lacks_a_rank(job))
+    }
+
     pub(super) fn can_never_fit(&self, job: JobId, node: NodeId) -> bool {
         self.memory.hopeless.contains(&(job, node))
     }

@@ -24,12 +24,14 @@ impl State {
         let short_since = is_short.then(|| self.memory.short_since.unwrap_or(self.now));
         self.memory.short_since = short_since;
         let on_disk = self.directory.jobs_with_suspended_threads();
+        let unhoused = self.directory.jobs_with_unhoused_threads();
+        let unhoused = Vec::from_iter(unhoused.filter(|&it| !self.is_held_on_disk(it)));
         let on_disk =
             Vec::from_iter(on_disk.filter(|&it| self.may_run_on(it) && !self.is_held_on_disk(it)));
         let mut unplaced = self.waiting_jobs();
         unplaced
             .retain(|(_, job)| self.jobs[job].unplaceable.is_some() && !self.is_held_on_disk(*job));
-        if !is_short && on_disk.is_empty() && unplaced.is_empty()
+        if !is_short && on_disk.is_empty() && unhoused.is_empty() && unplaced.is_empty()
             || !self.ledger.have_all_reported()
             || self.now < self.gather_until
         {
@@ -64,6 +66,7 @@ impl State {
             snapshot.free_bytes += bytes as i64;
             self.job_in(&mut snapshot, id).unborn_bytes = bytes;
         }
+        unhoused.into_iter().for_each(|job| self.job_in(&mut snapshot, job).is_unhoused = true);
         on_disk.into_iter().for_each(|job| self.add_suspended(&mut snapshot, job));
         let Snapshot { nodes, jobs, .. } = &mut snapshot;
         for (&id, job) in
