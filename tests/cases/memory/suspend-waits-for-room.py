@@ -14,8 +14,13 @@ for recovery, ranks in ("job", 3), ("thread", 1):
         time.sleep(6)
         for _ in range(3 - ranks):
             start(cluster, 1, 330, 10**6, 100)
-        cluster.kill(cluster.listing("threads", job)[0]["node"])
+        cluster.kill(lost := cluster.listing("threads", job)[0]["node"])
         until(lambda job=job: "room" in (info(cluster, job)["waiting"] or ""), 60) or cannot_tell("no rank waits for room")
         status = cluster.call("suspend", job, limit=40)[0]
         demand(status == 0, f"with --recovery {recovery}, suspend had status {status} (None is a hang): {info(cluster, job)}")
-verdict(True, "both jobs were suspended")
+        cluster.start(lost)
+        printed = cluster.call("logs", job)[1]
+        cluster.call("resume", job)
+        goes_on = until(lambda job=job, printed=printed: len(cluster.call("logs", job)[1]) > len(printed) + 200, 60)
+        demand(goes_on, f"with --recovery {recovery}, the job did not go on: {info(cluster, job)}")
+verdict(True, "both jobs were suspended, and went on")
