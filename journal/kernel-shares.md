@@ -65,6 +65,8 @@ The net figures now count the nodes' timed work for a tenant as its service. Und
 cgroups, so the figure is the nodes' report of their threads' CPU clocks, capped by what the harness saw their processes use. Under v2 it could be compared with
 the cgroups' own `cpu.stat`: 14.63 s against 14.59, and 7.68 against 7.69. This change alone lowers `net_error`, which is no gain of the system's, so every comparison here is by the new judge.
 
+`share-own-work`, which is paced, still misses by it: 0.156 on quiet cores, and 0.099 and 0.222 on crowded ones. The first of those two was before the pool of threads for pages.
+
 ## Version 2
 
 Debian's 6.1 and 6.12 kernels ran under `qemu-system-x86_64 -accel tcg -cpu max,-smap`, with two cores, systemd 252 and the supplied units. (With SMAP, that emulator
