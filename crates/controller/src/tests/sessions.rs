@@ -79,6 +79,8 @@ fn a_job_whose_node_has_left_says_why_it_waits_and_goes_to_the_next() {
     assert!(info.waiting.unwrap().starts_with("2 threads have no node"));
 
     let next = rig.join("second", 1).unwrap();
+    // A node that never reports is taken for silent, just as the wait for the first to return ends.
+    rig.heartbeat(next, Vec::new()).unwrap();
     let synced = eventually(|| Some(rig.sync(next, Vec::new())).filter(|s| !s.entries.is_empty()));
     assert!(synced.entries.iter().all(|(_, entry)| entry.as_ref().unwrap().epoch > BORN));
     assert_eq!(rig.heartbeat(next, vec![job]).unwrap().ended, []);
