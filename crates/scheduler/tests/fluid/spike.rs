@@ -539,9 +539,9 @@ fn gaps_between_a_neighbours_jobs_neither_shrink_the_borrower_nor_slow_the_spike
 #[test]
 fn the_nodes_that_make_up_for_a_small_job_hear_of_it_at_once() {
     let mut world = World::uniform(4, 1.5, &[2.0, 3.0, 2.0]);
-    // The threads are too few to pack, so both tenants stay on every node.
+    // The threads are too large to pack, so both tenants stay on every node.
     for tenant in [SPIKER, BORROWER] {
-        world.submit(tenant, 7, 400 * MB, Habit::Busy);
+        world.submit(tenant, 16, 400 * MB, Habit::Busy);
         world.run(3.0);
     }
     let small = world.submit(SMALL.start, 1, MB, Habit::Busy);
