@@ -224,6 +224,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A pthread that waited for a spin lock hung its job](bugs/spin-lock-hangs.md)
 - [A pthread that worked until another set a flag never ended](bugs/timer-pthread-never-runs.md)
 - [A rank that was seen waiting lost its weight](bugs/waiting-rank-loses-its-weight.md)
+- [A light tenant ran alone after a failover](bugs/light-tenant-runs-alone-after-a-failover.md)
 - [A receive with a short timeout never heard that its sender had ended](bugs/timed-receive-misses-the-end.md)
 - [A receiver remembered every dropped clone of a sender](bugs/dropped-clones-pile-up.md)
 - [A receiver's crash made its sender's allocation fail](bugs/crash-leaves-mail-in-the-quota.md)

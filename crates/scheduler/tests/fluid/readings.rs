@@ -211,3 +211,21 @@ fn known_issue_ranks_whose_mail_fits_on_no_node_are_left_where_they_are() {
     }
     assert!(moves <= 2, "it was moved {moves} times in a minute");
 }
+
+#[test]
+fn a_tenant_keeps_its_part_though_the_planner_has_never_seen_it_run() {
+    let mut world = World::uniform(3, 0.25, &[1.0, 3.0]);
+    let [light, heavy] = [0, 1].map(|tenant| world.submit(tenant, 6, MB, Habit::Busy));
+    let activity = Activity { cpus: 0.06, runnable: 2.0, busy: 1.0, waits_per_s: 0.0 };
+    let jobs = vec![
+        JobLoad { job: light, threads: 2, runnable: 2.0, activity, ..JobLoad::default() },
+        JobLoad { job: heavy, threads: 2, restoring_threads: 2, ..JobLoad::default() },
+    ];
+    let report = Report { jobs, ..Report::default() };
+    for _ in 0..60 {
+        world.now += Duration::from_millis(100);
+        (0..3).for_each(|node| world.planner.report(world.now, NodeId(node), &report));
+        world.planner.plan(world.now);
+    }
+    assert_eq!(world.planner.expected(NodeId(0)).len(), 2);
+}

@@ -28,12 +28,15 @@ struct Goal {
 /// Weights can then give it its share whatever others do, and whichever nodes are lost. Beside a packed
 /// borrower the nodes are not alike, and threads go where they are due instead.
 pub fn choose_spread_jobs(survey: &mut Survey, is_any_packed: bool) {
-    // A young job is only presumed to be coupled.
-    let is_free = |job: &Work| !((job.coupled && !job.young) || job.fleeting || job.pinned);
+    // A job is only presumed to be coupled until it has run. A new leader may wait seconds to see that.
+    let is_presumed =
+        |job: &Work| job.young || (job.is_unmeasured && job.used < TOLERANCE / 10.0 * job.demand);
+    let is_free = |job: &Work| !((job.coupled && !is_presumed(job)) || job.fleeting || job.pinned);
     let mut free = vec![(0, 0.0); survey.tenants.len()];
     for job in survey.jobs.iter().filter(|job| is_free(job)) {
-        free[job.tenant].0 += job.threads;
-        free[job.tenant].1 += job.awake_demand();
+        free[job.tenant].0 += job.threads + job.lost_ranks;
+        free[job.tenant].1 +=
+            job.awake_demand() * ratio((job.threads + job.lost_ranks) as f64, job.threads as f64);
     }
     let nodes = survey.sites.iter().filter(|site| !site.draining).count();
     let is_spread = |job: &Work| {

@@ -1,0 +1,12 @@
+# A light tenant ran alone after a failover
+
+**How it showed.** A fault campaign (seed 4078123984) missed P4 by 14.6%. Four nodes and the leader were lost within five seconds.
+The lightest tenant then had a whole node for four seconds, while the others' threads were being restored.
+
+**Cause.** The history does not hold the planner's state, so this was inferred from the timing, which began 1.5 s after the election.
+A new leader presumes that a small job is coupled, and took that for a fact after 1.5 s, though the job had not run. Such a job is not
+spread, so its tenant no longer kept its part of each node.
+
+**Fix.** The presumption lasts until the job has run. Ranks that have no node also count towards being spread.
+
+**Test.** `a_tenant_keeps_its_part_though_the_planner_has_never_seen_it_run`.
