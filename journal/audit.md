@@ -1,6 +1,6 @@
 # The independent audit
 
-Fifteen audits are recorded here; [the fifteenth](#a-fifteenth-independent-audit) is the latest. In its recorded loads one `fetch` succeeded with half a file, and nothing else went wrong. It found six more bugs in other ways.
+Sixteen audits are recorded here; [the sixteenth](#a-sixteenth-independent-audit) is the latest. Nothing went wrong in its recorded loads. It found five bugs in other ways, and two tests that had been eased.
 Older entries call a finding open as of their own time. [CHECKLIST.md](../tests/audit/CHECKLIST.md) has the list of promises, with the latest verdicts.
 
 The first auditor wrote none of Tidewater and read none of its code, tests or journal: only the design, the
@@ -773,3 +773,39 @@ Rot in a store's last batch, after a loss of power that also took the mark, now 
 It matters only if the other copy is gone too, or with `--single-machine`. There a clear error has become a rollback that may be silent. The auditor judged that better than losing both stores to one blackout.
 
 **Checked,** some only in part: rows 1 to 3, 8 to 12, 15, 19 to 21, 28, 29, 33, 44, 58, 67, 76, 83, 92 and 94 to 100. Row 93 was only read. Shares were not judged, and no fix for findings 70, 71 or 73 was checked.
+
+## A sixteenth independent audit
+
+A sixteenth auditor, who had written none of Tidewater, aimed for half an hour at the places where inline children, processes, the page pipeline, suspension and drains meet, on eight crowded cores.
+
+In 13 loads, 42 jobs went through 1,969 requests for a move, 173 suspensions and 129 faults: crashes, wiped disks and racks, pauses, killed workers, SIGTERM and lost controllers.
+Some had slow links, full memory or no userfaultfd, and one began on 7a560f1. Every answer, line and file was right. `tests/cases/mixed` has their programs.
+
+### Findings
+
+All were guessed from the code.
+
+74. **An alarm of one second rang after 51 s** in a rank that looped on receives, since only a change of turns made timers expire (`stock/alarm-beside-receives.py`).
+75. **A second, larger shared mapping of a file was a stale copy,** with a notice. Bytes that were stored past a file's end also came back when it regrew.
+76. **A robust mutex stayed locked** if its process ended while another of its OS threads held it.
+77. **The cancel of a suspended job with files waited for its tenant's later jobs to end,** since a lost thread got no turn (`memory/cancel-waits-behind-later-jobs.py`).
+78. **`suspend` never returned while a lost thread waited for room** (`memory/suspend-waits-for-room.py`).
+
+These guesses were wrong: that mail to an ended inline child piles up, that `sendfile` lets a damaged input through, that jobs which are cancelled together deadlock for memory, and that a partly suspended job is taken to stand still.
+
+### Tests that their authors had changed
+
+| test | verdict |
+|---|---|
+| `the_nodes_that_make_up_for_a_small_job_hear_of_it_at_once` | **Weaker.** With 7 threads it passed with `making_up` switched off, and with the original 16 it failed. Of 20 counts, ten failed, and of the rest only 28 noticed that switch. |
+| `starved/checkpoints-eat-shares.py` | **Weaker.** Counting checkpoints as service follows `net_error`, but it also came to use `--cgroups`. Default nodes gave 0.89 to 0.91 of a share, so they now have a case that is expected to fail. |
+| the harness's `net_error` | It follows its definition: only timed work on checkpoints counts. But nodes report that themselves, and its cap, which is all their CPU time in the run, is loose. |
+| `starved/loads.c` | Mended. Without `tw_main`, its children never ran their function. |
+| the ledger's tests | As strict, except that two bounds of 300 s on waiting for another tenant are gone. Such a request now waits, as the changelog says. |
+| the SDK's tests | Stricter for wrong values. Sound untagged enums inside other values are now refused, as they were in 7a560f1. |
+| tests that now send SIGINT; `chroot` in place of `fork`; the transport's; cases that lost their marks | As strict, or stricter. |
+| the worker's random calls | As strict for older calls. New ones are kept from waiting, and `vfork` and `rt_sigreturn` are left out. |
+| the preload's test | It writes more slowly, but demands three warm moves for one. |
+| `known_issue_every_random_load_is_shared_fairly` | The same, but seeds 3 and 7 now miss in place of 10 and 11. |
+
+**Checked,** some only in part: rows 3 to 5, 8, 44, 74, 92 and 100 to 108. Plans and leases outside the leader's lock, and the start template, were only read and run under those loads.

@@ -12,7 +12,7 @@ program = build(Path(__file__).with_name("loads.c"))
 cluster = Cluster(nodes=2, cpus=1)
 for node, core in zip(cluster.nodes, sorted(os.sched_getaffinity(0))):
     cluster.wrappers[node] = ["taskset", "-c", core]
-    cluster.commands[node].append("--cgroups")
+    cluster.commands[node] += [] if "paced" in sys.argv else ["--cgroups"]
 with cluster:
     jobs = rewriter_and_spinner(cluster, program)
     time.sleep(4)
