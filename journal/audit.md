@@ -1,6 +1,6 @@
 # The independent audit
 
-Sixteen audits are recorded here; [the sixteenth](#a-sixteenth-independent-audit) is the latest. Nothing went wrong in its recorded loads. It found five bugs in other ways, and two tests that had been eased.
+Sixteen audits are recorded here; [the sixteenth](#a-sixteenth-independent-audit) is the latest. Nothing went wrong in its recorded loads. It found six bugs in other ways, and two tests that had been eased.
 Older entries call a finding open as of their own time. [CHECKLIST.md](../tests/audit/CHECKLIST.md) has the list of promises, with the latest verdicts.
 
 The first auditor wrote none of Tidewater and read none of its code, tests or journal: only the design, the
@@ -783,13 +783,14 @@ Some had slow links, full memory or no userfaultfd, and one began on 7a560f1. Ev
 
 ### Findings
 
-All were guessed from the code.
+All were guessed from the code. The first five have since been fixed.
 
 74. **An alarm of one second rang after 51 s** in a rank that looped on receives, since only a change of turns made timers expire (`stock/alarm-beside-receives.py`).
 75. **A second, larger shared mapping of a file was a stale copy,** with a notice. Bytes that were stored past a file's end also came back when it regrew.
 76. **A robust mutex stayed locked** if its process ended while another of its OS threads held it.
 77. **The cancel of a suspended job with files waited for its tenant's later jobs to end,** since a lost thread got no turn (`memory/cancel-waits-behind-later-jobs.py`).
 78. **`suspend` never returned while a lost thread waited for room** (`memory/suspend-waits-for-room.py`).
+79. **The fix for the alarm made a receiver with a timer look like a poller** (`mail/timer-holds-a-sender-back.py`). A job of one second no longer ended in 30.
 
 These guesses were wrong: that mail to an ended inline child piles up, that `sendfile` lets a damaged input through, that jobs which are cancelled together deadlock for memory, and that a partly suspended job is taken to stand still.
 
@@ -797,7 +798,7 @@ These guesses were wrong: that mail to an ended inline child piles up, that `sen
 
 | test | verdict |
 |---|---|
-| `the_nodes_that_make_up_for_a_small_job_hear_of_it_at_once` | **Weaker.** With 7 threads it passed with `making_up` switched off, and with the original 16 it failed. Of 20 counts, ten failed, and of the rest only 28 noticed that switch. |
+| `the_nodes_that_make_up_for_a_small_job_hear_of_it_at_once` | **Weaker.** With 7 threads it passed with `making_up` switched off, and with the original 16 it failed. Of 20 counts, ten failed, and of the rest only 28 noticed that switch. The planner has since been mended, and the 16 restored. |
 | `starved/checkpoints-eat-shares.py` | **Weaker.** Counting checkpoints as service follows `net_error`, but it also came to use `--cgroups`. Default nodes gave 0.89 to 0.91 of a share, so they now have a case that is expected to fail. |
 | the harness's `net_error` | It follows its definition: only timed work on checkpoints counts. But nodes report that themselves, and its cap, which is all their CPU time in the run, is loose. |
 | `starved/loads.c` | Mended. Without `tw_main`, its children never ran their function. |
