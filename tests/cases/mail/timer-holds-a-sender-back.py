@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A sender must get far ahead of a receiver that waits, with no timeout, for its later message. That takes seconds. But a timer that repeats makes
+"""A sender must get far ahead of a receiver that waits, with no timeout, for its later message. That takes seconds, unless a timer that repeats makes
 the receiver look like one that polls, whose sender gains only 1 MiB a second."""
 import sys
 from pathlib import Path

@@ -8,7 +8,8 @@
 //! But a fibre that had to be preempted would keep the turn for a whole slice. So if only such fibres are ready,
 //! a receive's first look waits for as long as that would take.
 //!
-//! Nor does a receive wait past the time at which a timer or another process needs the turn.
+//! Nor does a receive wait past the time at which a timer or another process needs the turn. But one with
+//! no timeout that has given way once waits for news, or a repeating timer would keep it from counting as blocked.
 //!
 //! Once every ready fibre has looked in vain, the last waits for news on any stream, and then they all
 //! look again. So their thread counts as blocked, and a sender that must get ahead of it can.
@@ -62,7 +63,8 @@ impl Thread {
         let is_endless = timeout_ns >= Receive::UNTIL_STALLED;
         let timeout = match only_looks {
             true if let Some(spare) = spare_time.filter(|_| !is_one_delayed) => {
-                Some(if is_endless && spare >= NEWS_PATIENCE {
+                let may_be_late = self.task().receive.has_looked && !spare.is_zero();
+                Some(if is_endless && (spare >= NEWS_PATIENCE || may_be_late) {
                     UNTIL_NEWS
                 } else {
                     spare.min(Duration::from_nanos(left_ns))
