@@ -783,7 +783,7 @@ Some had slow links, full memory or no userfaultfd, and one began on 7a560f1. Ev
 
 ### Findings
 
-All were guessed from the code. The first five have since been fixed.
+All were guessed from the code, and have since been fixed.
 
 74. **An alarm of one second rang after 51 s** in a rank that looped on receives, since only a change of turns made timers expire (`stock/alarm-beside-receives.py`).
 75. **A second, larger shared mapping of a file was a stale copy,** with a notice. Bytes that were stored past a file's end also came back when it regrew.
@@ -806,6 +806,8 @@ These guesses were wrong: that mail to an ended inline child piles up, that `sen
 | the SDK's tests | Stricter for wrong values. Sound untagged enums inside other values are now refused, as they were in 7a560f1. |
 | tests that now send SIGINT; `chroot` in place of `fork`; the transport's; cases that lost their marks | As strict, or stricter. |
 | the worker's random calls | As strict for older calls. New ones are kept from waiting, and `vfork` and `rt_sigreturn` are left out. |
+| `control/forget-takes-a-living-threads-last-copy.py` | Drains now move copies, so it ended before any `forget`. The auditor made it go on, and added a run with no drains. |
+| the simulator's checks | As strict for copies that run. A paused one takes no step, and its mail is still checked. |
 | the preload's test | It writes more slowly, but demands three warm moves for one. |
 | `known_issue_every_random_load_is_shared_fairly` | The same, but seeds 3 and 7 now miss in place of 10 and 11. |
 
