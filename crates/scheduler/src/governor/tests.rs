@@ -338,6 +338,14 @@ fn threads_that_queue_for_a_moment_now_and_then_are_not_reported_as_hungry() {
 }
 
 #[test]
+fn workers_that_start_together_divide_the_node_before_their_threads_run() {
+    let mut node = Node::new(1.0, &[1.0; 4], &[(0, 0), (1, 0), (2, 0), (3, 0)]);
+    node.samples.iter_mut().for_each(|sample| sample.cpu_time = TICK);
+    node.run(100);
+    assert_near(&Vec::from_iter(node.rates.iter().map(|rate| rate.cpus)), &[0.25; 4], 0.15);
+}
+
+#[test]
 fn a_quiet_node_seldom_wakes() {
     let mut node = Node::new(2.0, &[], &[(0, 0), (1, 0)]);
     node.run(10_000);
