@@ -254,21 +254,27 @@ def hot_threads_in_turn(cluster):
 
 def warm_moves_onto_a_rotting_disk(cluster):
     """One node's checkpoints are damaged under it, again and again, while threads move there."""
-    job = detach("-n", 4, "--checkpoint-every", "2s", build("ledger", FOLDER), "--", 50, 65536, 0)
+    # The node that joined first stays a holder while the threads are elsewhere.
+    joined = {node: re.search(r"joined as n(\d+)", (cluster.folder / f"{node}.log").read_text())[1] for node in cluster.nodes}
+    rotting, *others = sorted(cluster.nodes, key=joined.get)
+    job = detach("-n", 4, "--checkpoint-every", "2s", build("ledger", FOLDER), "--", 56, 65536, 0)
+    client.call("move", job, "--to", rotting, limit=20)
+    time.sleep(5)
     rng, end, damaged = random.Random(1), time.time() + 45, 0
     while time.time() < end:
-        client.call("move", job, "--to", rng.choice(cluster.nodes[1:]), limit=20)
+        client.call("move", job, "--to", rng.choice(others), limit=20)
         time.sleep(3)
-        for path in (cluster.folder / "node0").rglob("*"):
+        is_holder = any(rotting in thread["holders"] for thread in client.listing("threads", job))
+        for path in (cluster.folder / rotting).rglob("*"):
             try:
                 if path.is_file() and path.stat().st_size > 16 << 20 and path.name != "ledger":
                     with open(path, "r+b") as file:
                         for _ in range(20):
                             os.pwrite(file.fileno(), b"\xa5" * 8, rng.randrange(path.stat().st_size - 8))
-                    damaged += 1
+                    damaged += is_holder
             except OSError:
                 pass
-        client.call("move", job, "--to", "node0", limit=20)
+        client.call("move", job, "--to", rotting, limit=20)
     expect("there was something to damage", damaged, damaged)
     succeeds("every heap is right", job)
     faults = list(check.check_threads(check.parse(client.call("logs", job)[1]), 4))
