@@ -46,3 +46,11 @@ On the way back, large threads take turns on a link, so the first reach idle CPU
 
 **What is left.** In the worst random loads a light tenant has the only threads that never wait, and takes every gap that dozens of others
 leave. Those others lose little. Only idling that CPU would keep it within its share.
+
+## On real processes
+
+`share-solver` went from 0.19 to 0.070, and from 421 moves to 3 at most, in one run each. `spike-solver` had 0.109, and its worst tenant ran short jobs.
+`spike-heavy` had 0.171 with cgroups. Its ranks seemed to wait a quarter of the time, which probably undid the packing.
+
+`share-fifty` did not depend on placement: with no move at all it had 0.15 to 0.22. Workers that started together were each given the whole node, so the
+nodes served 5.6 CPUs of 4 in the first second. Counting on a starting worker to want CPU cut a light tenant's excess from 0.33 to 0.14 CPU seconds.

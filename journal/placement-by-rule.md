@@ -89,4 +89,5 @@ handover always ended when the borrower worked again, and not when the owner had
 
 Three `share` scenarios are worse with the rules and without the ceilings. `share-fifty` went from at most 0.062 to 0.15 and 0.19,
 `share-solver` from 0.11 to 0.15, and `share-spawners` from 0.35 to 0.82. These are single runs on a busy host, against the figures published
-with 7a560f1. In each, the worst error is a tenant that got too much. Which of the two changes is the cause was not traced.
+with 7a560f1. In each, the worst error is a tenant that got too much. Which of the two changes is the cause was not traced then.
+[Placement beside jobs that wait](gaps-of-coupled-jobs.md) has what was found later.
