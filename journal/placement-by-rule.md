@@ -91,3 +91,24 @@ Three `share` scenarios are worse with the rules and without the ceilings. `shar
 `share-solver` from 0.11 to 0.15, and `share-spawners` from 0.35 to 0.82. These are single runs on a busy host, against the figures published
 with 7a560f1. In each, the worst error is a tenant that got too much. Which of the two changes is the cause was not traced then.
 [Placement beside jobs that wait](gaps-of-coupled-jobs.md) has what was found later.
+
+## Every packing move warm
+
+A tenth of a handover's moves were still cold, since the checkpoints lay by a slightly different layout. They carried half its bytes and took its last
+two seconds. A packing may now leave machines 30% uneven to avoid them. By itself that took the model's `net_handover_s` from 4.05 to 1.75.
+
+These are full `spike` runs on 32 quiet cores, in turn. The later commit also has the page pipeline, longer turns and the rules for gaps.
+
+| | 53c654d | cd74c09 |
+|---|---|---|
+| seeds | 2833416663, 4025943658, 3922702025 | 977215060, 2388721211, 59468775 |
+| `packed_s` | 3.4, 5.0, 2.2 | 2.0, 2.1, 2.0 |
+| `working_s` | 4.0, 5.7, 5.2 | 2.2, 7.0, 2.3 |
+| `net_handover_s` | 4.0, 7.1, 5.2 | 2.9, 7.0, 4.0 |
+| `share_first_s` | 2.9, 2.6, 1.9 | 1.9, 2.0, 2.1 |
+| `regrow_s` | 8.0, 4.3, 6.2 | 4.1, 3.6, 3.8 |
+| `net_error` | 0.065, 0.082, 0.068 | 0.085, 0.089, 0.093 |
+| `moves_per_thread` | 1.74, 1.87, 1.93 | 1.08, 1.16, 1.09 |
+| GiB moved | 10.7, 11.2, 11.3 | 2.5, 3.8, 3.0 |
+
+`net_error` is worse in every run. In all six it is a tenant of short jobs that got too little during the spike. The cause was not traced.
