@@ -8,7 +8,8 @@ A new leader presumes that a small job is coupled, and took that for a fact afte
 spread, so its tenant no longer kept its part of each node.
 
 **Fix.** The presumption lasts until the job has run. Ranks that have no node also count towards being spread.
-A log of the planner's state in four more campaigns then showed a second way in: a restored thread's waits confirmed the presumption, for
-three to five seconds at a time. Waits no longer count for that during a restore.
 
 **Test.** `a_tenant_keeps_its_part_though_the_planner_has_never_seen_it_run`.
+
+**What is left.** A log of the planner's state showed a second way in: a restored thread's waits confirm the presumption, for three to five
+seconds at a time. Ignoring waits during a restore was tried, and undone. Four campaigns with that were 5.1 to 10.3% out, and ten without it 1.5 to 9.8%.

@@ -214,32 +214,12 @@ fn known_issue_ranks_whose_mail_fits_on_no_node_are_left_where_they_are() {
 
 #[test]
 fn a_tenant_keeps_its_part_though_the_planner_has_never_seen_it_run() {
-    assert_it_keeps_its_part_while_restored(Activity::default());
-}
-
-#[test]
-fn the_waits_of_a_restore_do_not_cost_a_tenant_its_part() {
-    assert_it_keeps_its_part_while_restored(Activity {
-        cpus: 0.05,
-        runnable: 0.5,
-        busy: 0.5,
-        waits_per_s: 1.0,
-    });
-}
-
-fn assert_it_keeps_its_part_while_restored(restored: Activity) {
     let mut world = World::uniform(3, 0.25, &[1.0, 3.0]);
     let [light, heavy] = [0, 1].map(|tenant| world.submit(tenant, 6, MB, Habit::Busy));
     let activity = Activity { cpus: 0.06, runnable: 2.0, busy: 1.0, waits_per_s: 0.0 };
     let jobs = vec![
         JobLoad { job: light, threads: 2, runnable: 2.0, activity, ..JobLoad::default() },
-        JobLoad {
-            job: heavy,
-            threads: 2,
-            restoring_threads: 2,
-            activity: restored,
-            ..JobLoad::default()
-        },
+        JobLoad { job: heavy, threads: 2, restoring_threads: 2, ..JobLoad::default() },
     ];
     let report = Report { jobs, ..Report::default() };
     for _ in 0..60 {

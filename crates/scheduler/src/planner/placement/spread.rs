@@ -29,9 +29,8 @@ struct Goal {
 /// borrower the nodes are not alike, and threads go where they are due instead.
 pub fn choose_spread_jobs(survey: &mut Survey, is_any_packed: bool) {
     // A job is only presumed to be coupled until it has run. A new leader may wait seconds to see that.
-    let is_presumed = |job: &Work| {
-        job.is_untried || (job.is_unmeasured && job.used < TOLERANCE / 10.0 * job.demand)
-    };
+    let is_presumed =
+        |job: &Work| job.young || (job.is_unmeasured && job.used < TOLERANCE / 10.0 * job.demand);
     let is_free = |job: &Work| !((job.coupled && !is_presumed(job)) || job.fleeting || job.pinned);
     let mut free = vec![(0, 0.0); survey.tenants.len()];
     for job in survey.jobs.iter().filter(|job| is_free(job)) {
