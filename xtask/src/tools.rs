@@ -78,9 +78,10 @@ pub fn can_mount_disks() -> bool {
     works.is_ok_and(|output| output.status.success())
 }
 
-/// `PATH`, the administrator's tools, and then those that have been fetched.
+/// `PATH`, the administrator's tools, and those that have been fetched.
 pub fn search_path() -> OsString {
-    let mut path = env::var_os("PATH").unwrap_or_default();
+    let mut path = s3_server_dir().join("bin:").into_os_string();
+    path.push(env::var_os("PATH").unwrap_or_default());
     path.push(":/usr/sbin:/sbin:");
     path.push(unpacked_dir().join("usr/bin"));
     path
@@ -106,6 +107,31 @@ pub fn ensure_etcd() -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Fetches conda-forge's rclone, unless one that can serve S3 is at hand. Debian 12's cannot.
+pub fn ensure_s3_server() -> Result<()> {
+    let mut probe = Command::new("rclone");
+    let help = probe.args(["serve", "s3", "--help"]).env("PATH", search_path()).output();
+    if help.is_ok_and(|help| String::from_utf8_lossy(&help.stdout).contains("--auth-key")) {
+        return Ok(());
+    }
+    run(Command::new("micromamba")
+        .args([
+            "create",
+            "--quiet",
+            "--yes",
+            "--channel",
+            "conda-forge",
+            "rclone>=1.69",
+            "--prefix",
+        ])
+        .arg(s3_server_dir()))
+    .context("cannot fetch an S3 server; put micromamba, or rclone 1.69 or later, on PATH")
+}
+
+fn s3_server_dir() -> PathBuf {
+    target_dir().join("tools/s3-server")
 }
 
 fn unpacked_dir() -> PathBuf {

@@ -8,6 +8,7 @@ use anyhow::Result;
 use tidewater_client::{Client, Config};
 use tidewater_model::{
     api::TenantChange,
+    objects::AllowedStore,
     units::{Size, parse_size},
 };
 
@@ -54,6 +55,10 @@ pub struct Settings {
     /// The most that its jobs' output and its uploads may take on the controllers' disks
     #[arg(long, value_name = "SIZE|unlimited", value_parser = |text: &str| limit(text, parse_size))]
     max_storage: Option<u64>,
+    /// The S3 endpoints and shared folders that its jobs may name, such as
+    /// https://s3.eu-west-1.amazonaws.com,file:///mnt/genomes. This replaces its list
+    #[arg(long, value_name = "URL,...|none", value_parser = parse_stores)]
+    stores: Option<Box<[AllowedStore]>>,
 }
 
 impl Settings {
@@ -63,6 +68,7 @@ impl Settings {
             max_threads: self.max_threads,
             max_memory_bytes: self.max_memory,
             max_storage_bytes: self.max_storage,
+            stores: self.stores.clone().map(Vec::from),
         }
     }
 }
@@ -104,6 +110,10 @@ fn list(format: Format) -> Result<()> {
             ]
         },
     )
+}
+
+fn parse_stores(text: &str) -> Result<Box<[AllowedStore]>, String> {
+    text.split(',').filter(|_| text != "none").map(str::parse).collect()
 }
 
 fn limit<E>(text: &str, parse: fn(&str) -> Result<u64, E>) -> Result<u64, E> {

@@ -72,6 +72,8 @@ pub struct Tenant {
     pub max_memory_bytes: Option<u64>,
     pub max_storage_bytes: Option<u64>,
     pub tokens: Vec<TokenHash>,
+    #[serde(default)]
+    pub stores: Vec<tidewater_model::objects::AllowedStore>,
 }
 
 impl Tenant {

@@ -2,6 +2,7 @@
 
 pub mod api;
 pub mod image;
+pub mod objects;
 pub mod pack;
 pub mod stored;
 pub mod units;

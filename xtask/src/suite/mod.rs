@@ -65,8 +65,8 @@ pub fn main(options: Options) -> Result<()> {
         table.refresh(table::read(&summary::measurements_path())?);
         return table.save();
     }
-    for error in [tools::install_packages(), tools::ensure_etcd()].into_iter().flat_map(Result::err)
-    {
+    let fetched = [tools::install_packages(), tools::ensure_etcd(), tools::ensure_s3_server()];
+    for error in fetched.into_iter().flat_map(Result::err) {
         eprintln!("xtask: {error:#}");
     }
     let (areas, mut summary) = (Areas::new(&options.areas), Summary::new());

@@ -60,6 +60,7 @@ impl State {
             max_memory_bytes: None,
             max_storage_bytes: None,
             tokens,
+            stores: Vec::new(),
         };
         let new = changed(new, change)?;
         if let Ok(id) = self.tenant_named(&new.name) {
@@ -167,8 +168,9 @@ impl State {
     }
 
     fn tenant_info(&self, id: TenantId) -> TenantInfo {
-        let Tenant { name, weight, max_threads, max_memory_bytes, max_storage_bytes, .. } =
-            self.tenants[&id].clone();
+        let Tenant {
+            name, weight, max_threads, max_memory_bytes, max_storage_bytes, stores, ..
+        } = self.tenants[&id].clone();
         let Amount { threads, bytes: memory_bytes } = self.ledger.held(id);
         TenantInfo {
             name,
@@ -179,6 +181,7 @@ impl State {
             threads,
             memory_bytes,
             storage_bytes: self.storage_bytes(id),
+            stores,
         }
     }
 }
@@ -195,6 +198,7 @@ fn changed(tenant: Tenant, change: &TenantChange) -> Result<Tenant> {
         max_threads: limit(change.max_threads, tenant.max_threads),
         max_memory_bytes: limit(change.max_memory_bytes, tenant.max_memory_bytes),
         max_storage_bytes: limit(change.max_storage_bytes, tenant.max_storage_bytes),
+        stores: change.stores.clone().unwrap_or(tenant.stores),
         ..tenant
     })
 }

@@ -297,7 +297,7 @@ fn add_tenants(client: &Client, scenario: &Scenario) -> Result<Vec<Tenant>> {
             max_memory_bytes: Some(
                 group.max_memory_mib.map_or(TenantChange::UNLIMITED, |mib| mib << 20),
             ),
-            max_storage_bytes: None,
+            ..TenantChange::default()
         };
         match existing.iter().any(|tenant| tenant.name == name) {
             true => client.set_tenant(&name, &settings)?,

@@ -1,5 +1,6 @@
 //! Tenants and their tokens.
 
+use crate::objects::AllowedStore;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -17,10 +18,14 @@ pub struct TenantInfo {
     pub memory_bytes: u64,
     #[serde(default)]
     pub storage_bytes: u64,
+    /// The S3 endpoints and shared folders that its jobs may name.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub stores: Vec<AllowedStore>,
 }
 
 /// Adds or changes a tenant. What is left out stays as it is, or for a new tenant is the
-/// default: weight 1 and no limits.
+/// default: weight 1, no limits and no stores.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TenantChange {
@@ -28,6 +33,10 @@ pub struct TenantChange {
     pub max_threads: Option<u64>,
     pub max_memory_bytes: Option<u64>,
     pub max_storage_bytes: Option<u64>,
+    /// Replaces the list. Jobs that have been submitted keep the one that they had.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<String>>)]
+    pub stores: Option<Vec<AllowedStore>>,
 }
 
 impl TenantChange {

@@ -1,0 +1,301 @@
+//! Files that users keep outside the cluster: objects in S3, and files in folders that all nodes share.
+//!
+//! Invariant: [`Credentials`] are never a part of a [`Job`](crate::Job), so no worker is given them.
+
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::str::FromStr;
+use utoipa::ToSchema;
+
+/// `s3://bucket/key` or `file:///path`. It names a folder if it ends in `/`.
+///
+/// No part of its path is empty, `.` or `..`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Url {
+    /// `None` in a shared folder.
+    bucket: Option<String>,
+    /// With no leading `/`.
+    path: String,
+}
+
+/// Where a job's `s3://` URLs lead, and as whom.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct S3Config {
+    /// Such as `https://s3.eu-west-1.amazonaws.com`.
+    pub endpoint: String,
+    pub region: String,
+    /// Without them, requests are anonymous.
+    pub credentials: Option<Credentials>,
+}
+
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Credentials {
+    pub access_key_id: String,
+    pub secret_access_key: String,
+    pub session_token: Option<String>,
+}
+
+/// What an operator lets a tenant name: an S3 endpoint, or a shared folder and all below it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum AllowedStore {
+    Endpoint(String),
+    Folder(Url),
+}
+
+/// All that a node may use on one job's behalf.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Access {
+    pub allowed: Vec<AllowedStore>,
+    pub s3: Option<S3Config>,
+}
+
+/// One version of an object.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Object {
+    pub url: Url,
+    pub bytes: u64,
+    /// In seconds of Unix time.
+    pub modified_at: i64,
+    /// Its ETag, or a file's times. It changes whenever the contents do.
+    pub version: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum StoreError {
+    #[error("{0} does not exist")]
+    Missing(Url),
+    #[error(
+        "the input {0} has been changed or removed since the job began; run the job again, and \
+         leave its inputs alone until it has ended"
+    )]
+    Changed(Url),
+    /// Asking again would not help.
+    #[error("{0}")]
+    Refused(String),
+    /// It may work later.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl Url {
+    /// Whether `text` is meant as a URL, and not as a path.
+    pub fn is_meant_by(text: &str) -> bool {
+        let is_scheme = |it: &str| !it.is_empty() && it.bytes().all(|c| c.is_ascii_alphanumeric());
+        text.split_once("://").is_some_and(|(scheme, _)| is_scheme(scheme))
+    }
+
+    fn new(bucket: Option<String>, path: String) -> Result<Self, String> {
+        let is_odd =
+            |part: &str| ["", ".", ".."].contains(&part) || part.contains(char::is_control);
+        let url = Self { bucket, path };
+        match url.path.split_terminator('/').any(is_odd) {
+            true => Err(format!(
+                "{:?} has a control character, or a part that is empty, `.` or `..`",
+                url.to_string()
+            )),
+            false => Ok(url),
+        }
+    }
+
+    pub fn bucket(&self) -> Option<&str> {
+        self.bucket.as_deref()
+    }
+
+    /// The key, or the path from the root.
+    pub fn path(&self) -> &str {
+        &self.path
+    }
+
+    pub fn is_folder(&self) -> bool {
+        self.path.is_empty() || self.path.ends_with('/')
+    }
+
+    #[must_use]
+    pub fn into_folder(self) -> Self {
+        if self.is_folder() { self } else { Self { path: self.path + "/", ..self } }
+    }
+
+    /// What lies at a relative path in this folder.
+    pub fn join(&self, path: &str) -> Result<Self, String> {
+        let folder = self.clone().into_folder();
+        Self::new(folder.bucket, folder.path + path)
+    }
+
+    /// Its relative path, if it lies in `folder`.
+    pub fn path_in(&self, folder: &Self) -> Option<&str> {
+        self.path
+            .strip_prefix(&folder.path)
+            .filter(|_| self.bucket == folder.bucket && folder.is_folder())
+    }
+}
+
+impl FromStr for Url {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        if let Some(path) = text.strip_prefix("file:///") {
+            let path = percent_encoding::percent_decode_str(path).decode_utf8();
+            return Self::new(None, path.map_err(|_| format!("{text} is not UTF-8"))?.into());
+        }
+        let rest = text.strip_prefix("s3://").ok_or_else(|| {
+            format!("{text:?} is neither s3://BUCKET/KEY nor file:///FOLDER/FILE")
+        })?;
+        let (bucket, key) = rest.split_once('/').unwrap_or((rest, ""));
+        let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
+        if !bucket.starts_with(|c: char| c.is_ascii_alphanumeric()) || !bucket.chars().all(is_plain)
+        {
+            return Err(format!("{bucket:?} cannot be the name of a bucket"));
+        }
+        Self::new(Some(bucket.into()), key.into())
+    }
+}
+
+impl fmt::Display for Url {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match &self.bucket {
+            Some(bucket) => write!(f, "s3://{bucket}/{}", self.path),
+            None => write!(f, "file:///{}", self.path.replace('%', "%25")),
+        }
+    }
+}
+
+impl FromStr for AllowedStore {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_.:[]/".contains(c);
+        match text.split_once("://") {
+            Some(("file", _)) => Ok(Self::Folder(text.parse::<Url>()?.into_folder())),
+            Some(("http" | "https", host))
+                if host.starts_with(|c| c != '/') && host.chars().all(is_plain) =>
+            {
+                Ok(Self::Endpoint(text.trim_end_matches('/').into()))
+            }
+            // The text is not repeated, since it may hold a password.
+            _ => Err("a store is an S3 endpoint, https://HOST[:PORT], or file:///FOLDER".into()),
+        }
+    }
+}
+
+impl fmt::Display for AllowedStore {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Endpoint(endpoint) => endpoint.fmt(f),
+            Self::Folder(folder) => folder.fmt(f),
+        }
+    }
+}
+
+macro_rules! stored_as_text {
+    ($($type:ty),*) => {$(
+        impl TryFrom<String> for $type {
+            type Error = String;
+
+            fn try_from(text: String) -> Result<Self, String> {
+                text.parse()
+            }
+        }
+
+        impl From<$type> for String {
+            fn from(value: $type) -> Self {
+                value.to_string()
+            }
+        }
+    )*};
+}
+stored_as_text!(Url, AllowedStore);
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_struct("Credentials").finish_non_exhaustive()
+    }
+}
+
+impl S3Config {
+    /// Refuses what could not go in a request's headers.
+    pub fn check(&self) -> Result<(), String> {
+        const LONGEST_BYTES: usize = 8 << 10;
+        let Credentials { access_key_id, secret_access_key, session_token } =
+            self.credentials.clone().unwrap_or_default();
+        let texts = [&self.endpoint, &self.region, &access_key_id, &secret_access_key];
+        let is_plain =
+            |it: &String| it.len() <= LONGEST_BYTES && it.bytes().all(|c| c.is_ascii_graphic());
+        match texts.into_iter().chain(&session_token).all(is_plain) {
+            true => Ok(()),
+            false => {
+                Err("an AWS_ variable is too long, or holds a space or an odd character".into())
+            }
+        }
+    }
+}
+
+impl Access {
+    /// The store that an operator would have to allow for `url`.
+    pub fn store_of(&self, url: &Url) -> Result<AllowedStore, String> {
+        match (&url.bucket, &self.s3) {
+            (Some(_), Some(s3)) => s3.endpoint.parse(),
+            (Some(_), None) => Err(format!("the job names {url}, and no S3 endpoint")),
+            (None, _) => {
+                let path = url.path[..url.path.rfind('/').map_or(0, |at| at + 1)].into();
+                Ok(AllowedStore::Folder(Url { bucket: None, path }))
+            }
+        }
+    }
+
+    /// The widest of the allowed stores that holds `url`.
+    pub fn check(&self, url: &Url) -> Result<&AllowedStore, String> {
+        let needed = self.store_of(url)?;
+        let holders = self.allowed.iter().filter(|store| match store {
+            AllowedStore::Folder(folder) => url.path_in(folder).is_some(),
+            AllowedStore::Endpoint(_) => **store == needed,
+        });
+        holders.min_by_key(|store| store.to_string().len()).ok_or_else(|| {
+            format!(
+                "this tenant may not use {url}; an administrator can add {needed} to its stores, \
+                 with `tidewater tenant set --stores`"
+            )
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_url_reads_back_as_itself_and_cannot_climb() {
+        for text in ["s3://b/a b%2F", "s3://b/", "file:///", "file:///a/100%25/"] {
+            assert_eq!(text.parse::<Url>().unwrap().to_string(), text);
+        }
+        for text in [
+            "s3://b/../c",
+            "s3://../c",
+            "s3://",
+            "s3://b@c/d",
+            "s3://b//c",
+            "file://a/b",
+            "file:////a",
+            "file:///a/%2e%2e/b",
+            "file:///a/%00",
+            "gs://b/c",
+        ] {
+            assert!(text.parse::<Url>().is_err(), "{text}");
+        }
+        assert!("file:///a/".parse::<Url>().unwrap().join("../b").is_err());
+    }
+
+    #[test]
+    fn only_what_lies_in_an_allowed_store_passes() {
+        let allowed = ["file:///data", "http://127.0.0.1:1/"].map(|it| it.parse().unwrap());
+        let passes = |endpoint: &str, url: &str| {
+            let s3 = S3Config { endpoint: endpoint.into(), region: "r".into(), credentials: None };
+            Access { allowed: allowed.to_vec(), s3: Some(s3) }.check(&url.parse().unwrap()).is_ok()
+        };
+        assert!(passes("", "file:///data/a") && passes("", "file:///data/"));
+        assert!(!passes("", "file:///database/a") && !passes("", "file:///"));
+        assert!(passes("http://127.0.0.1:1", "s3://b/k"));
+        assert!(!passes("http://127.0.0.1:10", "s3://b/data/k"));
+    }
+}

@@ -1,0 +1,171 @@
+//! A file or a folder on a file system that all nodes share. [`Location`](crate::Location) describes the methods.
+//!
+//! `object_store`'s own backend follows links anywhere, and cannot share an upload between machines. Here
+//! every path is resolved beneath the allowed folder, as it is opened.
+
+use bytes::Bytes;
+use cap_std::fs::{Dir, Metadata, MetadataExt, OpenOptions, OpenOptionsExt};
+use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::{fs::File, ops::Range};
+use tidewater_model::objects::{Object, StoreError, Url};
+
+/// An upload's name, until it is complete, is a hash between these.
+const PARTIAL: [&str; 2] = [".tidewater-", ".partial"];
+
+#[derive(Clone)]
+pub struct SharedFile {
+    root: Url,
+    url: Url,
+}
+
+impl SharedFile {
+    pub fn new(root: &Url, url: &Url) -> Self {
+        Self { root: root.clone(), url: url.clone() }
+    }
+
+    /// A folder that is not there may only be unmounted.
+    fn open_root(&self) -> io::Result<Dir> {
+        Dir::open_ambient_dir(Path::new("/").join(self.root.path()), cap_std::ambient_authority())
+            .map_err(|error| io::Error::other(format!("a node cannot open {}: {error}", self.root)))
+    }
+
+    fn path_of(&self, url: &Url) -> PathBuf {
+        Path::new(".").join(url.path_in(&self.root).expect("it was checked"))
+    }
+
+    pub fn list(&self, most: usize) -> io::Result<Vec<Object>> {
+        let root = self.open_root()?;
+        if !self.url.is_folder() {
+            let file = open(&root, &self.path_of(&self.url), OpenOptions::new().read(true))?;
+            return Ok(vec![describe(self.url.clone(), &Metadata::from_file(&file)?)]);
+        }
+        let (mut files, mut folders, mut folders_seen) = (Vec::new(), vec![self.url.clone()], 0);
+        while let Some(folder) = folders.pop() {
+            for entry in root.read_dir(self.path_of(&folder))? {
+                let name = entry?.file_name().into_string();
+                let name = name.map_err(|name| refusal(format!("{name:?} is not UTF-8")))?;
+                if name.starts_with(PARTIAL[0]) && name.ends_with(PARTIAL[1]) {
+                    continue;
+                }
+                let url = folder.join(&name).map_err(refusal)?;
+                let about = root.metadata(self.path_of(&url));
+                let about = about
+                    .map_err(|it| io::Error::other(Self::new(&self.root, &url).explain(it)))?;
+                if about.is_dir() {
+                    folders.push(url.into_folder());
+                    folders_seen += 1;
+                } else if about.is_file() {
+                    files.push(describe(url, &about));
+                }
+                if files.len() > most {
+                    return Ok(files);
+                } else if folders_seen > most {
+                    return Err(refusal(format!("it holds more than {most} folders")));
+                }
+            }
+        }
+        Ok(files)
+    }
+
+    pub fn read(&self, object: Object, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let file =
+            open(&self.open_root()?, &self.path_of(&self.url), OpenOptions::new().read(true))?;
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        let read = file.read_exact_at(&mut bytes, range.start);
+        // A write changes the file's times before its bytes, so this comes last.
+        if describe(self.url.clone(), &Metadata::from_file(&file)?) != object {
+            return Err(io::Error::other(StoreError::Changed(object.url)));
+        }
+        read.and(Ok(bytes))
+    }
+
+    pub fn put(&self, tag: String, contents: Vec<Bytes>) -> io::Result<()> {
+        let upload = self.begin(tag)?;
+        self.put_part(upload.clone(), 0, 0, contents)?;
+        self.complete(upload, Vec::new())
+    }
+
+    /// A repeat finds the same partial file, so a crash leaves none behind.
+    pub fn begin(&self, tag: String) -> io::Result<String> {
+        let (root, partial) = (self.open_root()?, self.partial_path(&tag));
+        root.create_dir_all(partial.parent().expect("it has a name"))?;
+        open(&root, &partial, OpenOptions::new().write(true).create(true)).and(Ok(tag))
+    }
+
+    fn partial_path(&self, upload: &str) -> PathBuf {
+        let hash = blake3::hash(format!("{upload} {}", self.url).as_bytes()).to_hex();
+        self.path_of(&self.url).with_file_name(PARTIAL.join(&hash[..32]))
+    }
+
+    pub fn put_part(
+        &self,
+        upload: String,
+        _nth: usize,
+        offset: u64,
+        contents: Vec<Bytes>,
+    ) -> io::Result<String> {
+        let partial = self.partial_path(&upload);
+        let mut file = open(&self.open_root()?, &partial, OpenOptions::new().write(true))?;
+        file.seek(SeekFrom::Start(offset))?;
+        contents.iter().try_for_each(|piece| file.write_all(piece))?;
+        file.sync_all().and(Ok(String::new()))
+    }
+
+    pub fn complete(&self, upload: String, _parts: Vec<String>) -> io::Result<()> {
+        let (root, path) = (self.open_root()?, self.path_of(&self.url));
+        root.rename(self.partial_path(&upload), &root, &path)?;
+        let mut folders = path.ancestors().skip(1).filter(|it| !it.as_os_str().is_empty());
+        folders.try_for_each(|folder| root.open(folder)?.sync_all())
+    }
+
+    pub fn abort(&self, upload: String) -> io::Result<()> {
+        self.open_root()?.remove_file(self.partial_path(&upload))
+    }
+
+    pub fn explain(&self, error: io::Error) -> StoreError {
+        let (url, kind) = (&self.url, error.kind());
+        error.downcast().unwrap_or_else(|error| match kind {
+            ErrorKind::NotFound => StoreError::Missing(url.clone()),
+            ErrorKind::PermissionDenied if error.raw_os_error().is_none() => {
+                let root = &self.root;
+                StoreError::Refused(format!("{url}: a link is absolute, or leads out of {root}"))
+            }
+            _ if is_lasting(&error) => StoreError::Refused(format!("{url}: {error}")),
+            _ => StoreError::Unavailable(format!("{url}: {error}")),
+        })
+    }
+}
+
+fn is_lasting(error: &io::Error) -> bool {
+    use ErrorKind::{AlreadyExists, FileTooLarge, InvalidFilename, InvalidInput, IsADirectory};
+    use ErrorKind::{NotADirectory, PermissionDenied, ReadOnlyFilesystem};
+    matches!(error.raw_os_error(), Some(libc::ELOOP | libc::ENXIO))
+        || matches!(error.kind(), AlreadyExists | FileTooLarge | InvalidFilename | InvalidInput)
+        || matches!(
+            error.kind(),
+            IsADirectory | NotADirectory | PermissionDenied | ReadOnlyFilesystem
+        )
+}
+
+fn refusal(why: String) -> io::Error {
+    io::Error::new(ErrorKind::InvalidInput, why)
+}
+
+/// Refuses all but an ordinary file, and does not wait for a pipe's other end.
+fn open(root: &Dir, path: &Path, options: &mut OpenOptions) -> io::Result<File> {
+    let file = root.open_with(path, options.custom_flags(libc::O_NONBLOCK | libc::O_NOCTTY))?;
+    match file.metadata()? {
+        about if about.is_file() => Ok(file.into_std()),
+        about if about.is_dir() => Err(refusal("it is a folder, so end its URL with `/`".into())),
+        _ => Err(refusal("it is not an ordinary file".into())),
+    }
+}
+
+fn describe(url: Url, about: &Metadata) -> Object {
+    // A program can set the time of modification back, but not the time of change.
+    let times = [about.mtime(), about.mtime_nsec(), about.ctime(), about.ctime_nsec()];
+    let version = times.map(|time| time.to_string()).join(".");
+    Object { url, bytes: about.len(), modified_at: about.mtime(), version }
+}

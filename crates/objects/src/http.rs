@@ -1,0 +1,118 @@
+//! The HTTP client under `object_store`, which follows no redirect and uses no proxy.
+//!
+//! An S3 error's body can quote the request with its session token, so only its code is kept.
+
+use futures::StreamExt;
+use object_store::ClientOptions;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+};
+use reqwest::{StatusCode, header};
+use std::sync::LazyLock;
+use std::{fmt, time::Duration};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A server may be silent for this long, and for the time that the request's body takes at this speed.
+const LONGEST_SILENCE: Duration = Duration::from_secs(60);
+const SLOW_BYTES_PER_S: u64 = 64 << 10;
+const LONGEST_ERROR_BYTES: usize = 4096;
+
+static TLS: LazyLock<rustls::ClientConfig> = LazyLock::new(|| {
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    rustls::ClientConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()
+        .expect("the provider has them")
+        .with_root_certificates(roots)
+        .with_no_client_auth()
+});
+
+thread_local! {
+    /// Its connections are tasks of the runtime that made them, and each of a node's kernel threads has its own.
+    static CLIENT: reqwest::Client = reqwest::Client::builder()
+        .tls_backend_preconfigured(TLS.clone())
+        .http1_only()
+        .no_proxy()
+        .redirect(reqwest::redirect::Policy::none())
+        .connect_timeout(CONNECT_TIMEOUT)
+        .build()
+        .expect("the settings are fixed");
+}
+
+#[derive(Debug)]
+pub struct Connector;
+
+/// A reply other than a success.
+#[derive(Debug)]
+pub struct Rejection {
+    pub status: StatusCode,
+    /// Such as `NoSuchBucket`, or empty.
+    pub code: String,
+}
+
+impl HttpConnector for Connector {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(Self))
+    }
+}
+
+#[async_trait::async_trait]
+impl HttpService for Connector {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let sending =
+            Duration::from_secs(request.body().content_length() as u64 / SLOW_BYTES_PER_S);
+        let reply = tokio::time::timeout(LONGEST_SILENCE + sending, exchange(request)).await;
+        reply.map_err(|late| HttpError::new(HttpErrorKind::Timeout, late))?
+    }
+}
+
+async fn exchange(request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    let mut response = HttpService::call(&CLIENT.with(Clone::clone), request).await?;
+    if !response.status().is_success() {
+        return Err(HttpError::new(HttpErrorKind::Unknown, Rejection::read(response).await));
+    }
+    // rclone answers a request for a range with 200.
+    if response.headers().contains_key(header::CONTENT_RANGE) {
+        *response.status_mut() = StatusCode::PARTIAL_CONTENT;
+    }
+    Ok(response.map(|body| {
+        let body = tower_http::timeout::TimeoutBody::new(LONGEST_SILENCE, body);
+        let broken = |error| HttpError::new_boxed(HttpErrorKind::Interrupted, error);
+        object_store::client::HttpResponseBody::new(http_body_util::BodyExt::map_err(body, broken))
+    }))
+}
+
+impl Rejection {
+    async fn read(response: HttpResponse) -> Self {
+        let (status, mut head) = (response.status(), Vec::new());
+        let mut body = response.into_body().bytes_stream();
+        while head.len() < LONGEST_ERROR_BYTES
+            && let Some(Ok(bytes)) = body.next().await
+        {
+            head.extend(bytes);
+        }
+        let head = String::from_utf8_lossy(&head);
+        let code = head.split_once("<Code>").map_or("", |(_, rest)| rest);
+        Self {
+            status,
+            code: code.chars().take_while(char::is_ascii_alphanumeric).take(64).collect(),
+        }
+    }
+
+    pub fn is_temporary(&self) -> bool {
+        let is_temporary = |status: u16| matches!(status, 408 | 429 | 500 | 502..=504);
+        is_temporary(self.status.into())
+            || ["RequestTimeout", "IncompleteBody", "OperationAborted", "XAmzContentSHA256Mismatch"]
+                .contains(&&*self.code)
+    }
+}
+
+impl fmt::Display for Rejection {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "the store answers {}", self.status)?;
+        if self.code.is_empty() { Ok(()) } else { write!(f, " ({})", self.code) }
+    }
+}
+
+impl std::error::Error for Rejection {}

@@ -1,0 +1,149 @@
+//! Reads and writes users' files in S3 and in shared folders, on one job's behalf.
+//!
+//! Invariants:
+//! - It reaches only what the job's [`Access`] allows, and as nobody else: this machine's own
+//!   credentials are never used, and no redirect or link leads out.
+//! - A read gives the bytes of the version that was asked for, or fails.
+//! - A file appears under its name whole, or not at all.
+//! - No error holds a credential.
+//!
+//! Each method makes one attempt, which is safe to [repeat](retry).
+
+mod folder;
+mod http;
+mod s3;
+#[cfg(test)]
+mod tests;
+
+use bytes::Bytes;
+use folder::SharedFile;
+use s3::S3Object;
+use std::ops::Range;
+use std::time::Duration;
+use tidewater_model::objects::{Access, AllowedStore, Object, StoreError, Url};
+
+type Result<T> = std::result::Result<T, StoreError>;
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(50);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
+
+/// A file or a folder that a job may use.
+pub struct Location(Backend);
+
+enum Backend {
+    S3(S3Object),
+    Folder(SharedFile),
+}
+
+/// Calls the method of this name on either backend.
+macro_rules! dispatch {
+    ($self:ident.$method:ident($($arg:ident),*)) => {
+        match &$self.0 {
+            Backend::S3(object) => object.$method($($arg),*).await,
+            Backend::Folder(file) => on_thread(file, move |it| it.$method($($arg),*)).await,
+        }
+    };
+}
+
+impl Location {
+    pub fn open(access: &Access, url: &Url) -> Result<Self> {
+        Ok(Self(match (access.check(url).map_err(StoreError::Refused)?, &access.s3) {
+            (AllowedStore::Folder(root), _) => Backend::Folder(SharedFile::new(root, url)),
+            (AllowedStore::Endpoint(endpoint), config) => {
+                let config = config.as_ref().expect("its endpoint was checked");
+                Backend::S3(S3Object::new(endpoint, config, url)?)
+            }
+        }))
+    }
+
+    /// This file, or all that lie below this folder. It stops once it has found more than `most`.
+    pub async fn list(&self, most: usize) -> Result<Vec<Object>> {
+        dispatch!(self.list(most))
+    }
+
+    /// Gives `sink` the bytes of `range`, if this is still `object`. The range must not be empty.
+    /// After a failure, what it was given is void.
+    pub async fn read(
+        &self,
+        object: Object,
+        range: Range<u64>,
+        mut sink: impl FnMut(&[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let url = object.url.clone();
+        let read = match &self.0 {
+            Backend::S3(s3) => s3.read(object, range, sink).await,
+            Backend::Folder(file) => {
+                on_thread(file, |it| it.read(object, range)).await.and_then(|bytes| sink(&bytes))
+            }
+        };
+        read.map_err(|error| match error {
+            StoreError::Missing(_) => StoreError::Changed(url),
+            other => other,
+        })
+    }
+
+    /// Publishes a small file. Writers with one `tag` must write the same bytes to a file.
+    pub async fn put(&self, tag: String, contents: Vec<Bytes>) -> Result<()> {
+        dispatch!(self.put(tag, contents))
+    }
+
+    /// Whether a writer with this tag is known to have published the file.
+    pub async fn is_published(&self, tag: String) -> Result<bool> {
+        match &self.0 {
+            Backend::S3(object) => object.is_published(tag).await,
+            Backend::Folder(_) => Ok(false),
+        }
+    }
+
+    /// Begins an upload in parts, and returns its id. Any node can carry it on.
+    pub async fn begin(&self, tag: String) -> Result<String> {
+        dispatch!(self.begin(tag))
+    }
+
+    /// Stores the `nth` part, which begins at `offset`, and returns its ETag.
+    pub async fn put_part(
+        &self,
+        upload: String,
+        nth: usize,
+        offset: u64,
+        contents: Vec<Bytes>,
+    ) -> Result<String> {
+        dispatch!(self.put_part(upload, nth, offset, contents))
+    }
+
+    /// Publishes the parts with these ETags.
+    pub async fn complete(&self, upload: String, parts: Vec<String>) -> Result<()> {
+        dispatch!(self.complete(upload, parts))
+    }
+
+    pub async fn abort(&self, upload: String) -> Result<()> {
+        dispatch!(self.abort(upload))
+    }
+}
+
+/// A shared folder may hang.
+async fn on_thread<T: Send + 'static>(
+    file: &SharedFile,
+    work: impl FnOnce(&SharedFile) -> std::io::Result<T> + Send + 'static,
+) -> Result<T> {
+    let file = file.clone();
+    let done = tokio::task::spawn_blocking(move || work(&file).map_err(|it| file.explain(it)));
+    done.await.map_err(|error| StoreError::Unavailable(error.to_string()))?
+}
+
+/// Repeats `attempt`, with a growing and random pause, for as long as the store is unavailable and
+/// `carries_on` says so.
+pub async fn retry<T, Attempt: Future<Output = Result<T>>>(
+    mut attempt: impl FnMut() -> Attempt,
+    mut carries_on: impl FnMut(&str) -> bool,
+) -> Result<T> {
+    let mut backoff = FIRST_BACKOFF;
+    loop {
+        match attempt().await {
+            Err(StoreError::Unavailable(why)) if carries_on(&why) => {}
+            outcome => return outcome,
+        }
+        tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+        backoff = (2 * backoff).min(LONGEST_BACKOFF);
+    }
+}
