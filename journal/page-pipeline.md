@@ -40,6 +40,6 @@ So a single core may have lost a little. Nodes of eight cores were not measured.
 
 - The nodes' CPU for each GB is 1.2 to 1.7 times that of a plain copy, against 1.2 to 1.4 before and a target of 0.9. That leaves out the source's freeing of the memory.
   The largest part, 22%, is the kernel's zeroing of each new small page. AES is 14%, so aws-lc could save about 6% at the price of a large C library, and
-  it was left out. The copies into and out of TLS records are 2%, and were left in. Huge pages are the next thing to try.
+  it was left out [until later](crypto-library.md). The copies into and out of TLS records are 2%, and were left in. Huge pages are the next thing to try.
 - A move of 64 KiB went from 1.53 ms of CPU to 1.18, against a target of a quarter. The streams take 44% of that, the sessions 26% and the workers 30%, with no
   function above 4%. Offers now leave together, but a lane still freezes and releases one thread at a time.

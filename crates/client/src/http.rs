@@ -174,10 +174,11 @@ impl Controller {
         let uri = uri.ok_or_else(|| {
             Error::Config(format!("the controller `{url}` should read like https://host:port"))
         })?;
-        #[allow(deprecated, reason = "ring is the provider that needs nothing but gcc to build")]
         let tls = TlsConfig::builder()
             .root_certs(RootCerts::new_with_certs(std::slice::from_ref(ca)))
-            .unversioned_rustls_crypto_provider(rustls::crypto::ring::default_provider().into());
+            .unversioned_rustls_crypto_provider(
+                rustls::crypto::aws_lc_rs::default_provider().into(),
+            );
         let settings = Agent::config_builder()
             .tls_config(tls.build())
             .http_status_as_error(false)

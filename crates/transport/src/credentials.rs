@@ -113,7 +113,7 @@ impl Authority {
     }
 }
 
-/// The library's default is P-384, which has no fast code in `ring` and slows every handshake.
+/// The library's default is P-384, which slows every handshake.
 fn new_key() -> io::Result<KeyPair> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(invalid_data)
 }

@@ -9,8 +9,7 @@ use ureq::{Agent, http::Request, tls::TlsConfig};
 
 /// A plain HTTPS client, as a monitoring system would be. Gives the status and the body.
 fn request(cluster: &TestCluster, method: &str, path: &str, token: &str) -> (u16, String) {
-    #[allow(deprecated, reason = "ring is the provider that needs nothing but gcc to build")]
-    let provider = rustls::crypto::ring::default_provider().into();
+    let provider = rustls::crypto::aws_lc_rs::default_provider().into();
     let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(provider);
     let tls = tls.disable_verification(true).build();
     let agent =

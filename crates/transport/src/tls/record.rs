@@ -10,8 +10,8 @@
 //! The tests check all this against rustls's own record layer.
 
 use crate::error::invalid_data;
+use aws_lc_rs::aead::{AES_128_GCM, AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use parking_lot::Mutex;
-use ring::aead::{AES_128_GCM, AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use rustls::{ConnectionTrafficSecrets, ExtractedSecrets, kernel::KernelConnection};
 use std::{io, ops::Range, sync::Arc};
 

@@ -4,7 +4,7 @@
 use crate::credentials::{Identity, MEMBER_NAME, Role};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{Resumption, WantsClientCert, WebPkiServerVerifier, verify_server_name};
-use rustls::crypto::{CryptoProvider, ring};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{
@@ -96,17 +96,16 @@ pub(super) fn server_name(reserved: &'static str) -> ServerName<'static> {
 }
 
 /// AES-128-GCM comes first because it costs the least for each byte. The library would exchange keys
-/// by P-384, which has no fast code in `ring`, and so would be most of a handshake.
-#[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds with gcc alone")]
+/// by P-384, which would be most of a handshake.
 fn provider() -> Arc<CryptoProvider> {
-    use ring::cipher_suite as suite;
+    use aws_lc_rs::cipher_suite as suite;
     let cipher_suites = vec![
         suite::TLS13_AES_128_GCM_SHA256,
         suite::TLS13_AES_256_GCM_SHA384,
         suite::TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
     ];
-    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
-    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
+    let kx_groups = vec![aws_lc_rs::kx_group::X25519, aws_lc_rs::kx_group::SECP256R1];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..aws_lc_rs::default_provider() })
 }
 
 fn roots(authority: CertificateDer<'static>) -> Result<Arc<RootCertStore>, Error> {

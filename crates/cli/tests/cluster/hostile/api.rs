@@ -29,8 +29,8 @@ fn connections(cluster: &TestCluster) -> impl Iterator<Item = Connection> {
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_slice(cluster.config().ca.as_bytes()).unwrap()).unwrap();
-    #[allow(deprecated, reason = "ring is the provider that needs nothing but gcc to build")]
-    let tls = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+    let tls =
+        ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
     let tls = tls.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
     let tls = Arc::new(tls.with_no_client_auth());
     let address = cluster.config().controllers[0].replace("https://", "");

@@ -9,7 +9,7 @@
 //! Frames that go through shared memory are not encrypted, and have no tag.
 
 use crate::frame::{self, HEADER_BYTES};
-use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 use std::io;
 use tidewater_model::ThreadId;
