@@ -13,6 +13,8 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [Isolation](isolation.md) | A node believes the kernel's accounting, and never what a worker says of itself. |
 | [One table of reservations](memory-table.md) | The leader keeps leases as rows with a job and a class, and every wait names what it waits for. |
 | [Sharing memory](memory-shares.md) | Memory is lent, and taken back by suspending threads to their checkpoints. |
+| [The queue and arrays](queue.md) | A task is a job only while it runs, and those that overtake a large job take only what it leaves. |
+| [Jobs' accounts](job-accounts.md) | Nodes report totals, and a tenant's usage is a running total that thins with age. |
 | [A node's memory](node-memory.md) | What a node declares covers its own overhead, and records are passed on in parts, so that mail is never in memory twice. |
 | [MPI](mpi.md) | Each pair of ranks has one stream, so that most receives need no log. Long sends are [no longer eager](bugs/mpi-sends-are-all-eager.md). |
 

@@ -5,7 +5,8 @@ use anyhow::{Context, Result};
 use std::{env, ffi::OsString, fs, path::PathBuf, process::Command};
 
 /// A program or a file that some tests are skipped without, and the Debian package that has it.
-const PACKAGES: [(&str, &str); 15] = [
+const PACKAGES: [(&str, &str); 16] = [
+    ("chromium", "chromium"),
     ("bwa", "bwa"),
     ("curl", "curl"),
     ("g++", "g++"),

@@ -14,20 +14,20 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use tempfile::TempPath;
 use tidewater_client::{Client, Error};
-use tidewater_model::JobId;
+use tidewater_model::JobRef;
 use tidewater_model::api::{JobInfo, OutputFile};
 
 /// Copies the job's files into `dir`, and adds each one's path to `paths`. Where threads chose the
-/// same name, the lowest keeps it and the others get `NAME.thread-ID`.
+/// same name, the lowest keeps it and the others get `NAME.thread-ID`, or in an array `NAME.task-INDEX`.
 pub fn files(
     client: &Client,
-    job: JobId,
+    job: JobRef,
     dir: &Path,
     overwrite: bool,
     paths: &mut Vec<PathBuf>,
 ) -> Result<()> {
     let mut files = client.files(job)?;
-    files.sort_by_key(|file| file.thread);
+    files.sort_by_key(|file| (file.task, file.thread));
     let (names, folders) = Default::default();
     let mut fetch = Fetch { client, job, dir, overwrite, names, folders };
     let (mut renamed, mut failures) = (Vec::new(), 0);
@@ -60,7 +60,7 @@ pub fn files(
 
 struct Fetch<'a> {
     client: &'a Client,
-    job: JobId,
+    job: JobRef,
     dir: &'a Path,
     overwrite: bool,
     names: LocalNames,
@@ -77,7 +77,12 @@ impl Fetch<'_> {
     fn file(&mut self, file: &OutputFile) -> Result<Placed> {
         // The `.` leads through the output folder itself, which may be a link.
         let is_users = |folder: &Path| self.folders.is_users(&self.dir.join(".").join(folder));
-        let parts = self.names.choose(&file.name, file.thread, is_users);
+        let author = match (file.task.filter(|_| self.job.task.is_none()), file.thread) {
+            (None, thread) => format!("thread-{thread}"),
+            (Some(task), 0) => format!("task-{task}"),
+            (Some(task), thread) => format!("task-{task}.thread-{thread}"),
+        };
+        let parts = self.names.choose(&file.name, &author, is_users);
         let parts = parts.context("its name leads out of the folder")?;
         let (name, folders) = parts.split_last().expect("a path has a part");
         let wanted = self.dir.join(parts.join("/"));

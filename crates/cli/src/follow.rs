@@ -11,7 +11,7 @@ use std::{
 };
 use tidewater_client::{Client, Lines};
 use tidewater_model::{
-    JobId,
+    JobRef,
     api::{JobInfo, JobState, LogRecord, LogStream},
 };
 
@@ -24,26 +24,33 @@ pub const GLANCE: Duration = Duration::from_secs(2);
 /// The most of an unfinished line that is held back to be labelled.
 const LONGEST_LINE_BYTES: usize = 1 << 20;
 
+/// A thread, with its task if the job is an array.
+type Author = (Option<u32>, u64);
+
 /// Copies a job's output to this process's own streams.
 pub struct Printer {
     only_thread: Option<u64>,
     status: StatusLine,
     /// Each thread's unfinished lines, if lines are labelled.
-    unfinished: Option<BTreeMap<(u64, LogStream), Vec<u8>>>,
+    unfinished: Option<BTreeMap<(Author, LogStream), Vec<u8>>>,
     /// If they are not, these keep them whole.
     merged: BTreeMap<LogStream, Lines>,
 }
 
 impl Printer {
-    pub fn new(ranks: u64, label: bool, only_thread: Option<u64>) -> Self {
+    pub fn new(job: &JobInfo, label: bool, only_thread: Option<u64>) -> Self {
+        let tasks = job.tasks.map_or(1, |tasks| tasks.total);
+        let ranks = job.ranks * tasks;
         let streams = [LogStream::Stdout, LogStream::Stderr].into_iter();
-        let merged = streams.filter(|_| only_thread.is_none()).map(|it| (it, Lines::new(ranks)));
+        let merged = streams
+            .filter(|_| only_thread.is_none() || tasks > 1)
+            .map(|it| (it, Lines::new(ranks)));
         let (status, unfinished) = (StatusLine::default(), label.then(BTreeMap::new));
         Self { only_thread, status, unfinished, merged: merged.collect() }
     }
 
     /// Prints the output so far, or with `follow` until the job ends.
-    pub fn print(mut self, client: &Client, job: JobId, follow: bool) -> Result<()> {
+    pub fn print(mut self, client: &Client, job: JobRef, follow: bool) -> Result<()> {
         let read = client.read_log(job, follow, |record| self.record(record));
         self.status.retire();
         let mut labelled_rests = self.unfinished.unwrap_or_default().into_iter();
@@ -63,19 +70,22 @@ impl Printer {
         let Some(unfinished) = &mut self.unfinished else {
             let mut screen = Screen { status: &self.status, stream: record.stream };
             return match self.merged.get_mut(&record.stream) {
-                Some(lines) => lines.push(record.thread, &record.bytes, &mut screen),
+                Some(lines) => lines.push(record.author(), &record.bytes, &mut screen),
                 None => screen.write_all(&record.bytes),
             };
         };
         self.status.make_way(true);
-        let held = unfinished.entry((record.thread, record.stream)).or_default();
+        let held = unfinished.entry(((record.task, record.thread), record.stream)).or_default();
         held.extend(&record.bytes);
         let ready = match held.iter().rposition(|&byte| byte == b'\n') {
             Some(last) => last + 1,
             None if held.len() > LONGEST_LINE_BYTES => held.len(),
             None => 0,
         };
-        write(record.stream, &labelled(record.thread, held.drain(..ready).as_slice()))
+        write(
+            record.stream,
+            &labelled((record.task, record.thread), held.drain(..ready).as_slice()),
+        )
     }
 }
 
@@ -96,8 +106,8 @@ impl Write for Screen<'_> {
     }
 }
 
-fn labelled(thread: u64, text: &[u8]) -> Vec<u8> {
-    let label = format!("{thread}: ");
+fn labelled((task, thread): Author, text: &[u8]) -> Vec<u8> {
+    let label = task.map_or(format!("{thread}: "), |task| format!("{task}.{thread}: "));
     let lines = text.split_inclusive(|&byte| byte == b'\n');
     let lines = lines.map(|line| line.strip_suffix(b"\n").unwrap_or(line));
     lines.flat_map(|line| [label.as_bytes(), line, b"\n"].concat()).collect()
@@ -111,7 +121,7 @@ fn write(stream: LogStream, bytes: &[u8]) -> io::Result<()> {
 }
 
 /// Prints the job's output until it ends, and meanwhile says how it is doing.
-pub fn stream(client: &Client, job: JobId, printer: Printer) -> Result<()> {
+pub fn stream(client: &Client, job: JobRef, printer: Printer) -> Result<()> {
     let (_streaming, ended) = mpsc::sync_channel::<()>(0);
     let (glancing, status) = (client.with_patience(Duration::ZERO), printer.status.clone());
     thread::spawn(move || {
@@ -138,7 +148,7 @@ impl Explainer {
     pub fn news(&mut self, job: &JobInfo) -> Option<String> {
         self.glances_waiting = if job.waiting.is_some() { self.glances_waiting + 1 } else { 0 };
         let why = job.waiting.as_ref().filter(|_| self.glances_waiting == 2)?;
-        Some(format!("job {} is waiting: {why}", job.id))
+        Some(format!("job {} is waiting: {why}", job.reference()))
     }
 }
 
@@ -153,9 +163,13 @@ pub fn exit_status(job: &JobInfo) -> Result<u8> {
     }
     match (job.state, &job.reason) {
         (JobState::Succeeded, _) => {}
-        (JobState::Cancelled, _) => show::note(format_args!("job {} was cancelled", job.id)),
-        (_, Some(reason)) => show::note(format_args!("job {} failed: {reason}", job.id)),
-        (_, None) => show::note(format_args!("job {} failed with status {status}", job.id)),
+        (JobState::Cancelled, _) => {
+            show::note(format_args!("job {} was cancelled", job.reference()))
+        }
+        (_, Some(reason)) => show::note(format_args!("job {} failed: {reason}", job.reference())),
+        (_, None) => {
+            show::note(format_args!("job {} failed with status {status}", job.reference()))
+        }
     }
     Ok(status)
 }
@@ -166,7 +180,7 @@ mod tests {
 
     #[test]
     fn every_line_gets_its_label() {
-        assert_eq!(labelled(7, b"a\n\nb"), b"7: a\n7: \n7: b\n");
-        assert_eq!(labelled(7, b""), b"");
+        assert_eq!(labelled((None, 7), b"a\n\nb"), b"7: a\n7: \n7: b\n");
+        assert_eq!(labelled((None, 7), b""), b"");
     }
 }

@@ -6,10 +6,11 @@ use crate::{
     show::{self, Format, or_dash},
     status_line,
 };
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
-use tidewater_client::Client;
+use tidewater_client::{Client, Error};
 use tidewater_model::{
     api::{JobInfo, JobState},
     units::Size,
@@ -17,7 +18,7 @@ use tidewater_model::{
 
 #[derive(clap::Args)]
 struct Job {
-    /// The job's id, or enough of its start to be unique
+    /// The job's id, or enough of its start to be unique; ID_7 is task 7 of an array
     job: String,
 }
 
@@ -28,6 +29,35 @@ impl Job {
         let client = connect()?;
         let job = client.job(&self.job)?;
         Ok((client.with_patience(follow::PATIENCE), job))
+    }
+}
+
+#[derive(clap::Args)]
+struct Jobs {
+    /// Each job's id, or enough of its start to be unique
+    #[arg(required = true, value_name = "JOB")]
+    jobs: Vec<String>,
+}
+
+impl Jobs {
+    /// As with files, one that is refused does not save the others. The inner error names those.
+    fn each<T>(
+        &self,
+        done: &str,
+        act: impl Fn(&str) -> Result<T, Error>,
+    ) -> Result<(Vec<T>, Result<()>)> {
+        let (mut results, mut refused) = (Vec::new(), Vec::new());
+        for job in &self.jobs {
+            match act(job) {
+                Err(Error::Refused { reason, .. }) => {
+                    show::note(reason);
+                    refused.push(job.as_str());
+                }
+                outcome => results.push(outcome?),
+            }
+        }
+        let refusal = anyhow!("not {done}: {}", refused.join(", "));
+        Ok((results, if refused.is_empty() { Ok(()) } else { Err(refusal) }))
     }
 }
 
@@ -62,7 +92,7 @@ fn wait_until(
         if let Some(why) = explainer.news(&job) {
             bar.suspend(|| show::note(why));
         }
-        job = client.wait_for(job.id, look_every)?;
+        job = client.wait_for(job.reference(), look_every)?;
     }
     Ok(job)
 }
@@ -90,10 +120,10 @@ pub struct Logs {
 impl Logs {
     pub fn run(self) -> Result<()> {
         let (client, job) = self.job.attach()?;
-        let printer = Printer::new(job.ranks, self.label, self.thread);
+        let printer = Printer::new(&job, self.label, self.thread);
         match self.follow {
-            true => follow::stream(&client, job.id, printer),
-            false => printer.print(&client, job.id, false),
+            true => follow::stream(&client, job.reference(), printer),
+            false => printer.print(&client, job.reference(), false),
         }
     }
 }
@@ -118,10 +148,14 @@ impl Fetch {
     pub fn run(self) -> Result<()> {
         let (client, job) = self.job.attach()?;
         if !job.state.has_ended() {
-            show::note(format_args!("job {} has not ended, so its files may be partial", job.id));
+            show::note(format_args!(
+                "job {} has not ended, so its files may be partial",
+                job.reference()
+            ));
         }
         let mut paths = Vec::new();
-        let fetched = fetch::files(&client, job.id, &self.output_dir, self.overwrite, &mut paths);
+        let fetched =
+            fetch::files(&client, job.reference(), &self.output_dir, self.overwrite, &mut paths);
         paths.sort();
         paths.iter().try_for_each(|path| show::line(path.display()))?;
         fetched?;
@@ -129,11 +163,11 @@ impl Fetch {
     }
 }
 
-/// End a job now; its output and files so far are kept
+/// End jobs now; their output and files so far are kept
 #[derive(clap::Args)]
 pub struct Cancel {
     #[command(flatten)]
-    job: Job,
+    jobs: Jobs,
     // This ends a job that waits for a machine that is away. The time saved was not measured. It is
     // off because it loses results that would still arrive. Turn it on when you do not want them,
     // or the machine will not be back. See journal/bugs/files-given-up-on-a-timer.md.
@@ -145,12 +179,29 @@ pub struct Cancel {
 impl Cancel {
     pub fn run(self) -> Result<()> {
         let client = connect()?;
-        let job = client.begin_cancel(&self.job.job, self.force)?;
-        let job = wait_for_end(&client.with_patience(follow::PATIENCE), job)?;
-        if matches!(job.state, JobState::Succeeded | JobState::Failed) {
-            show::note(format_args!("job {} had already {}", job.id, show::word(job.state)));
+        // A second cancel would not wait for files, so a job that is named twice gets only one.
+        let (mut named, found) = self.jobs.each("cancelled", |job| client.job(job))?;
+        let all = BTreeSet::from_iter(named.iter().map(JobInfo::reference));
+        // Queued jobs go first, or they would start in the room that the others leave.
+        named.sort_by_key(|job| job.started_at.is_some());
+        let mut seen = BTreeSet::new();
+        let distinct = named
+            .iter()
+            .map(JobInfo::reference)
+            .filter(|it| seen.insert(*it) && (it.task.is_none() || !all.contains(&it.job.into())));
+        let ending: Result<Vec<_>, _> =
+            distinct.map(|job| client.begin_cancel(job, self.force)).collect();
+        for job in ending? {
+            let job = wait_for_end(&client.with_patience(follow::PATIENCE), job)?;
+            if matches!(job.state, JobState::Succeeded | JobState::Failed) {
+                show::note(format_args!(
+                    "job {} had already {}",
+                    job.reference(),
+                    show::word(job.state)
+                ));
+            }
         }
-        Ok(())
+        found
     }
 }
 
@@ -165,12 +216,16 @@ impl Suspend {
     pub fn run(self) -> Result<()> {
         let (client, job) = self.job.attach()?;
         let is_done = |job: &JobInfo| job.state == JobState::Suspended || !job.suspend_requested;
-        let job =
-            wait_until(&client, client.suspend(job.id)?, Duration::from_millis(100), is_done)?;
+        let job = wait_until(
+            &client,
+            client.suspend(job.reference())?,
+            Duration::from_millis(100),
+            is_done,
+        )?;
         ensure!(
             job.suspend_requested,
             "job {} was resumed, or began to end, before it was on disk; see `tidewater jobs`",
-            job.id
+            job.reference()
         );
         Ok(())
     }
@@ -187,7 +242,7 @@ impl Resume {
     pub fn run(self) -> Result<()> {
         let job = connect()?.resume(&self.job.job)?;
         if job.state.has_ended() {
-            show::note(format_args!("job {} has ended", job.id));
+            show::note(format_args!("job {} has ended", job.reference()));
         }
         Ok(())
     }
@@ -196,26 +251,14 @@ impl Resume {
 /// Delete ended jobs, with their output and files, and free their storage
 #[derive(clap::Args)]
 pub struct Remove {
-    /// Each job's id, or enough of its start to be unique
-    #[arg(required = true, value_name = "JOB")]
-    jobs: Vec<String>,
+    #[command(flatten)]
+    jobs: Jobs,
 }
 
 impl Remove {
-    /// As with files, one that is refused does not save the others.
     pub fn run(self) -> Result<()> {
-        let (client, mut refused) = (connect()?, Vec::new());
-        for job in &self.jobs {
-            match client.remove_job(job) {
-                Err(tidewater_client::Error::Refused { reason, .. }) => {
-                    show::note(reason);
-                    refused.push(job.as_str());
-                }
-                outcome => outcome?,
-            }
-        }
-        anyhow::ensure!(refused.is_empty(), "not removed: {}", refused.join(", "));
-        Ok(())
+        let client = connect()?;
+        self.jobs.each("removed", |job| client.remove_job(job))?.1
     }
 }
 
@@ -269,25 +312,4 @@ impl Move {
         connect()?.move_threads(&self.job.job, &self.to, self.ranks)?;
         Ok(())
     }
-}
-
-pub fn list(format: Format) -> Result<()> {
-    let client = connect()?;
-    let now_at = client.cluster()?.now_at;
-    let headings =
-        ["ID", "TENANT", "NAME", "STATE", "THREADS", "NODES", "MEMORY", "PROGRESS", "TIME", "WHY"];
-    format.list(&client.jobs()?, headings, |job| {
-        [
-            job.id.to_string(),
-            job.tenant.clone(),
-            job.name.clone(),
-            show::word(job.state),
-            job.threads.to_string(),
-            job.nodes.to_string(),
-            Size(job.memory_bytes).to_string(),
-            job.progress.to_string(),
-            show::seconds(job.ended_at.unwrap_or(now_at) - job.submitted_at).to_string(),
-            job.waiting.clone().or(job.reason.clone()).unwrap_or_default(),
-        ]
-    })
 }

@@ -19,12 +19,12 @@ pub struct LocalNames {
 }
 
 impl LocalNames {
-    /// The parts of a file's path. One that is taken becomes `NAME.thread-ID`. Returns `None` if the
+    /// The parts of a file's path. One that is taken becomes `NAME.AUTHOR`. Returns `None` if the
     /// name leads out of the folder.
     pub fn choose(
         &mut self,
         name: &str,
-        thread: u64,
+        author: &str,
         is_users_folder: impl Fn(&Path) -> bool,
     ) -> Option<Vec<String>> {
         let parts = Vec::from_iter(name.split('/').filter(|part| *part != "."));
@@ -40,7 +40,7 @@ impl LocalNames {
             let mut part =
                 with_suffix(&format!("{shown}{part}").replace(char::is_control, "_"), "");
             while self.is_taken(&path.join(&part), is_file) {
-                part = with_suffix(&part, &format!(".thread-{thread}"));
+                part = with_suffix(&part, &format!(".{author}"));
             }
             path.push(&part);
             chosen.push(part);
@@ -77,14 +77,16 @@ mod tests {
     fn chosen(names: &[&str]) -> Vec<String> {
         let mut local = LocalNames::default();
         let is_users = |folder: &Path| ["", "home"].map(Path::new).contains(&folder);
-        let choose =
-            |(name, thread): (&&str, _)| local.choose(name, thread, is_users).unwrap().join("/");
+        let choose = |(name, thread): (&&str, u64)| {
+            local.choose(name, &format!("thread-{thread}"), is_users).unwrap().join("/")
+        };
         names.iter().zip(0..).map(choose).collect()
     }
 
     #[test]
     fn a_job_cannot_name_a_file_outside_the_folder() {
-        let stays_inside = |name| LocalNames::default().choose(name, 0, |_| true).is_some();
+        let stays_inside =
+            |name| LocalNames::default().choose(name, "thread-0", |_| true).is_some();
         assert!(["out.sam", "./a/b.png"].into_iter().all(stays_inside));
         assert!(!["", ".", "/etc/passwd", "../x", "a/../../x"].into_iter().any(stays_inside));
     }

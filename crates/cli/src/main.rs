@@ -4,6 +4,7 @@
 //! own or else 0 or 125, so scripts can tell a job's failure from Tidewater's. Only `health`
 //! has statuses of its own.
 
+mod batch;
 mod certs;
 mod cluster;
 mod compile;
@@ -13,6 +14,7 @@ mod fetch;
 mod follow;
 mod health;
 mod jobs;
+mod listings;
 mod local_names;
 mod own_folders;
 mod private_cluster;
@@ -86,9 +88,8 @@ Examples:
     Resume(jobs::Resume),
     #[command(after_help = "Example: tidewater fetch 3f2a && tidewater rm 3f2a")]
     Rm(jobs::Remove),
-    /// List jobs, and say why any of them waits
-    #[command(after_help = "Example: tidewater jobs --json | jq -r '.[].id'")]
-    Jobs(show::Format),
+    Jobs(listings::Jobs),
+    Usage(listings::Usage),
     #[command(after_help = "Example: tidewater threads 3f2a")]
     Threads(jobs::Threads),
     Move(jobs::Move),
@@ -209,7 +210,8 @@ impl Command {
             Self::Suspend(args) => args.run(),
             Self::Resume(args) => args.run(),
             Self::Rm(args) => args.run(),
-            Self::Jobs(format) => jobs::list(format),
+            Self::Jobs(args) => args.run(),
+            Self::Usage(args) => args.run(),
             Self::Threads(args) => args.run(),
             Self::Move(args) => args.run(),
             Self::Nodes(format) => cluster::nodes(format),

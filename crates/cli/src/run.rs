@@ -42,6 +42,7 @@ Examples:
   tidewater run -n 64 ./solver -- --steps 1000
   tidewater run --input in.bam samtools -- view -c in.bam
   tidewater run --input genome.fa --input reads/ --memory 2GiB ./align -- genome.fa reads
+  tidewater run --array 0-199%20 --name sweep --time 2h ./simulate
   job=$(tidewater run --detach -n 500 ./solver) && tidewater wait $job")]
 pub struct Args {
     /// Whose share and quota to use [default: the token's tenant]
@@ -107,6 +108,8 @@ pub struct Args {
     /// Start each line of output with the thread that wrote it
     #[arg(long, conflicts_with = "detach")]
     label: bool,
+    #[command(flatten)]
+    batch: crate::batch::Args,
     /// An x86-64 Linux PIE or a script, by path or on PATH; its interpreter and libraries go with it
     program: PathBuf,
     /// The program's arguments, after `--`
@@ -152,6 +155,7 @@ impl Args {
             checkpoint_every: self.checkpoint_every.0,
             one_cpu_kind: self.one_cpu_kind,
             recovery: self.recovery,
+            batch: self.batch.into(),
         };
         let bar = show::bar("uploading {msg} {wide_bar} {bytes}/{total_bytes}");
         let prepared = client.prepare(&launch, &mut |upload| {
@@ -169,14 +173,15 @@ impl Args {
             PrivateCluster::how_to_reach,
         );
         cancel_on(Signals::new([SIGINT, SIGTERM])?, canceller.clone(), to_cancel, parting);
-        let job = submit(&client, &launch, prepared)?.id;
+        let submitted = submit(&client, &launch, prepared)?;
+        let job = submitted.id;
         drop(scratch);
         if self.detach {
             return show::line(job).map(|()| 0);
         }
         admitted.send(job)?;
 
-        let printer = follow::Printer::new(self.threads, self.label, None);
+        let printer = follow::Printer::new(&submitted, self.label, None);
         let collected =
             collect(&attached, job, printer, &canceller, &self.output_dir, self.overwrite);
         let (ended, printed) =
@@ -217,14 +222,14 @@ fn collect(
 ) -> Result<(JobInfo, Result<()>)> {
     let lost =
         || format!("lost touch with job {job}, which carries on; try `tidewater wait {job}`");
-    let printed = follow::stream(client, job, printer);
+    let printed = follow::stream(client, job.into(), printer);
     match printed {
         Ok(()) => {}
         Err(ref error) if is_broken_pipe(error) => canceller.cancel(job).with_context(lost)?,
         Err(error) => return Err(error).with_context(lost),
     }
     let ended = client.wait(job).with_context(lost)?;
-    fetch::files(client, job, dir, overwrite, &mut Vec::new())
+    fetch::files(client, job.into(), dir, overwrite, &mut Vec::new())
         .with_context(|| format!("cannot fetch the job's files; try `tidewater fetch {job}`"))?;
     Ok((ended, printed))
 }

@@ -10,7 +10,7 @@ use std::{
     io, mem,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
-use tidewater_model::api::JobInfo;
+use tidewater_model::api::{JobInfo, TaskCounts};
 
 #[derive(Clone, Default)]
 pub struct StatusLine(Arc<Mutex<State>>);
@@ -50,7 +50,12 @@ impl StatusLine {
     }
 }
 
-pub fn summary(JobInfo { threads, nodes, moves, progress, .. }: &JobInfo) -> String {
+pub fn summary(JobInfo { threads, nodes, moves, progress, tasks, .. }: &JobInfo) -> String {
+    if let Some(TaskCounts { queued, running, succeeded, failed, .. }) = tasks {
+        return format!(
+            "{succeeded} tasks succeeded, {failed} failed, {running} running, {queued} queued"
+        );
+    }
     format!("{threads} threads on {nodes} nodes, {moves} moves, progress {progress}")
 }
 

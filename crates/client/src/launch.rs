@@ -12,7 +12,7 @@ use std::{
 };
 use tidewater_model::{
     Digest, STDIN_VARIABLE,
-    api::{InputRef, JobInfo, Submit},
+    api::{Batch, InputRef, JobInfo, Submit},
     image::{ATTRIBUTES, InputAttributes, MANIFEST, is_code},
     stored,
 };
@@ -51,6 +51,7 @@ pub struct Launch {
     pub one_cpu_kind: bool,
     /// `None` leaves the choice to the cluster.
     pub recovery: Option<tidewater_model::Recovery>,
+    pub batch: Batch,
 }
 
 /// How far the upload of one file has got.
@@ -77,6 +78,7 @@ impl Launch {
             checkpoint_every: Some(Duration::from_secs(60)),
             one_cpu_kind: false,
             recovery: None,
+            batch: Batch::default(),
         }
     }
 
@@ -183,6 +185,7 @@ impl Client {
             checkpoint_every_s: launch.checkpoint_every.map(|every| every.as_secs_f64()),
             one_cpu_kind: launch.one_cpu_kind,
             recovery: launch.recovery,
+            batch: launch.batch.clone(),
         })
     }
 

@@ -22,7 +22,7 @@ pub struct Lines {
     open_at: Option<u8>,
     /// Whole lines that wait for the end of that one.
     waiting: Spool,
-    unfinished: BTreeMap<u64, Vec<u8>>,
+    unfinished: BTreeMap<u128, Vec<u8>>,
 }
 
 impl Lines {
@@ -30,8 +30,8 @@ impl Lines {
         Self { is_alone: ranks == 1, ..Self::default() }
     }
 
-    /// Takes what the thread wrote, and writes what can be shown now.
-    pub fn push(&mut self, thread: u64, mut bytes: &[u8], out: &mut impl Write) -> io::Result<()> {
+    /// Takes what the thread wrote, and writes what can be shown now. `thread` is a record's `author`.
+    pub fn push(&mut self, thread: u128, mut bytes: &[u8], out: &mut impl Write) -> io::Result<()> {
         self.is_alone &= thread == 0;
         if self.is_alone {
             self.open_at = bytes.last().copied().or(self.open_at).filter(|&last| last != b'\n');
@@ -89,7 +89,7 @@ mod tests {
     use super::*;
 
     /// What is shown after each write, and then at the end.
-    fn shown(ranks: u64, writes: &[(u64, &str)]) -> Vec<String> {
+    fn shown(ranks: u64, writes: &[(u128, &str)]) -> Vec<String> {
         let mut lines = Lines::new(ranks);
         let mut shown = vec![Vec::new(); writes.len() + 1];
         for (&(thread, text), out) in writes.iter().zip(&mut shown) {

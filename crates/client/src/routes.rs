@@ -14,9 +14,9 @@ use std::{
     time::Duration,
 };
 use tidewater_model::api::{
-    ArrivalInfo, ClusterInfo, Decision, Drained, Health, JobInfo, LogPage, LogRecord, LogStream,
-    Move, Moved, NodeInfo, OutputFile, Overview, ShareInfo, Submit, TenantChange, TenantInfo,
-    ThreadInfo, Token,
+    ArrivalInfo, ClusterInfo, Decision, Drained, Health, JobFilter, JobInfo, LogPage, LogRecord,
+    LogStream, Move, Moved, NodeInfo, OutputFile, Overview, ShareInfo, Submit, TaskPage,
+    TenantChange, TenantInfo, ThreadInfo, Token, UsageInfo,
 };
 use ureq::http::Method;
 
@@ -38,6 +38,25 @@ impl Client {
 
     pub fn jobs(&self) -> Result<Vec<JobInfo>, Error> {
         self.get("jobs")
+    }
+
+    pub fn jobs_matching(&self, filter: &JobFilter) -> Result<Vec<JobInfo>, Error> {
+        self.get(&format!("jobs?{}", query(filter)))
+    }
+
+    /// An array's tasks, by index.
+    pub fn tasks(&self, array: impl Display, filter: &JobFilter) -> Result<Vec<JobInfo>, Error> {
+        let (mut tasks, mut next_offset) = (Vec::new(), Some(0));
+        while let Some(offset) = next_offset {
+            let page: TaskPage = self.get(&format!(
+                "jobs/{}/tasks?offset={offset}&{}",
+                escape(&array),
+                query(filter)
+            ))?;
+            tasks.extend(page.tasks);
+            next_offset = page.next_offset;
+        }
+        Ok(tasks)
     }
 
     pub fn job(&self, job: impl Display) -> Result<JobInfo, Error> {
@@ -83,7 +102,7 @@ impl Client {
     /// Deletes an ended job, with its output and files.
     pub fn remove_job(&self, job: impl Display) -> Result<(), Error> {
         // If the reply is lost, the repeat must not find another job by the same prefix.
-        let id = self.job(job)?.id;
+        let id = self.job(job)?.reference();
         match self.bytes(Method::DELETE, &format!("jobs/{id}")) {
             Err(error) if error.is_not_found() => Ok(()),
             outcome => outcome.map(drop),
@@ -119,8 +138,8 @@ impl Client {
     pub fn output(&self, job: impl Display) -> Result<Output, Error> {
         let (mut output, mut stdout, mut stderr): (Output, Lines, Lines) = Default::default();
         self.read_log(job, false, |record| match record.stream {
-            LogStream::Stdout => stdout.push(record.thread, &record.bytes, &mut output.stdout),
-            LogStream::Stderr => stderr.push(record.thread, &record.bytes, &mut output.stderr),
+            LogStream::Stdout => stdout.push(record.author(), &record.bytes, &mut output.stdout),
+            LogStream::Stderr => stderr.push(record.author(), &record.bytes, &mut output.stderr),
         })?;
         stdout.finish(&mut output.stdout).map_err(Error::Output)?;
         stderr.finish(&mut output.stderr).map_err(Error::Output)?;
@@ -133,8 +152,13 @@ impl Client {
 
     /// Copies one of [`Client::files`] to the path `to`.
     pub fn download(&self, job: impl Display, file: &OutputFile, to: &Path) -> Result<(), Error> {
-        let path =
-            format!("jobs/{}/file?thread={}&name={}", escape(job), file.thread, escape(&file.name));
+        let task = file.task.map_or(String::new(), |index| format!("&task={index}"));
+        let path = format!(
+            "jobs/{}/file?thread={}&name={}{task}",
+            escape(job),
+            file.thread,
+            escape(&file.name)
+        );
         let mut buffer = vec![0; 1 << 18];
         self.retry(|controller| {
             let response = controller.send(Method::GET, &path, &[], LONG_SILENCE)?;
@@ -219,6 +243,11 @@ impl Client {
         self.get(&format!("decisions?from_serial={from_serial}"))
     }
 
+    /// Over the last `since`, or since each tenant was added.
+    pub fn usage(&self, since: Option<Duration>) -> Result<Vec<UsageInfo>, Error> {
+        self.get(&since.map_or("usage".into(), |it| format!("usage?since_s={}", it.as_secs_f64())))
+    }
+
     pub fn tenants(&self) -> Result<Vec<TenantInfo>, Error> {
         self.get("tenants")
     }
@@ -252,6 +281,15 @@ impl Client {
     pub fn revoke_tokens(&self, tenant: &str) -> Result<(), Error> {
         self.bytes(Method::DELETE, &format!("tenants/{}/tokens", escape(tenant))).map(drop)
     }
+}
+
+fn query(JobFilter { state, tenant, name }: &JobFilter) -> String {
+    let state = state.map(|state| format!("{state:?}").to_lowercase());
+    let all = [("state", &state), ("tenant", tenant), ("name", name)].into_iter();
+    Vec::from_iter(
+        all.filter_map(|(key, value)| Some(format!("{key}={}", escape(value.as_ref()?)))),
+    )
+    .join("&")
 }
 
 fn wait(at_most: Duration) -> String {

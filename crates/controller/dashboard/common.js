@@ -49,3 +49,22 @@ export function span(seconds) {
   if (seconds < 90) return `${Math.round(Math.max(0, seconds))} s`;
   return seconds < 5400 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
 }
+
+export const cell = (className, ...children) => element("td", className, ...children);
+
+export function showFacts(list, facts) {
+  const pair = ([name, value]) => element("div", "", element("dt", "", name), element("dd", "", value));
+  list.replaceChildren(...Object.entries(facts).filter(([, value]) => value != null).map(pair));
+}
+
+// What is shown is in the address's fragment, so that it can be bookmarked, and Back works.
+export const place = () => new URLSearchParams(location.hash.slice(1));
+export const link = (text, to) => Object.assign(element("a", "", text), { href: `#${new URLSearchParams(to)}` });
+export const reference = (job) => (job.task === null ? job.id : `${job.id}_${job.task}`);
+export const jobLink = (job) => link(element("code", "", reference(job)), { job: reference(job) });
+
+export function stateCell(job) {
+  const why = job.waiting ?? job.reason;
+  const tasks = job.tasks ? `, ${count(job.tasks.succeeded)} of ${count(job.tasks.total)} tasks done` : "";
+  return cell(`words ${job.state}`, job.state, tasks, why ? element("div", "faint", why.slice(0, 300)) : "");
+}

@@ -1,12 +1,14 @@
 // Asks for the overview every second, and hands it to the panels.
 
-import { Refusal, ask, badge, byId, colour, count, cpus, element, size, sleep } from "./common.js";
+import { Refusal, ask, badge, byId, colour, count, cpus, element, place, showFacts, size, sleep } from "./common.js";
+import { refreshJob } from "./job.js";
+import { followLog } from "./log.js";
 import { showMachines } from "./machines.js";
 import { showShares } from "./shares.js";
-import { showDecisions, showJobs } from "./tables.js";
+import { queued, showDecisions, showJobs, showQueue } from "./tables.js";
 
 const SAMPLES_KEPT = 300;
-const main = document.querySelector("main");
+const main = byId("cluster");
 let view = null;
 let samples = [];
 // The tenant to show alone, if any.
@@ -22,10 +24,10 @@ function showTotals() {
     "CPUs in use": `${cpus(used)} of ${cpus(sum(up, (node) => node.cpus))}`,
     memory: `${size(sum(up, (node) => node.memory_bytes))} of ${size(sum(up, (node) => node.memory_capacity_bytes))}`,
     threads: count(sum(up, (node) => node.threads)),
+    queued: count(sum(view.jobs, queued)),
     moving: count(sum(view.moving, (order) => order.threads)),
   };
-  const pair = ([name, value]) => element("div", "", element("dt", "", name), element("dd", "", value));
-  byId("totals").replaceChildren(...Object.entries(totals).map(pair));
+  showFacts(byId("totals"), totals);
 }
 
 // Those with threads or recent CPU, the largest first.
@@ -56,12 +58,14 @@ function show() {
   tenants.forEach(colour);
   if (!tenants.includes(chosen)) chosen = null;
   const theirs = (items) => items.filter((item) => !chosen || item.tenant === chosen);
-  main.hidden = false;
   showTotals();
+  main.hidden = place().has("job");
+  if (main.hidden) return;
   showLegend(tenants);
   showMachines(view, chosen);
   showShares(samples, chosen ? [chosen] : tenants);
   showJobs(theirs(view.jobs), view.now_at);
+  showQueue(theirs(view.jobs), view.now_at);
   showDecisions(theirs(view.decisions), view.now_at);
 }
 
@@ -71,19 +75,21 @@ async function refresh() {
     view = await (await ask(`overview?shares_after_at=${samples.at(-1)?.sampled_at ?? 0}`)).json();
     samples = samples.concat(view.shares).slice(-SAMPLES_KEPT);
     show();
+    if (place().has("job")) await refreshJob();
   } catch (error) {
     if (error.status === 401) delete sessionStorage.token;
     trouble = error instanceof Refusal ? error.message : `The controller does not answer (${error.message})`;
     if (error.status !== 401) trouble += ". If another leads now, `tidewater dashboard` gives its address.";
   }
   Object.assign(byId("trouble"), { textContent: trouble, hidden: !trouble });
-  main.classList.toggle("stale", Boolean(trouble));
+  document.body.classList.toggle("stale", Boolean(trouble));
 }
 
 // A fragment is never sent to a server, and this keeps it out of the history too.
-const linked = new URLSearchParams(location.hash.slice(1)).get("token");
-if (linked) sessionStorage.token = linked;
-history.replaceState(null, "", location.pathname);
+const linked = place();
+if (linked.has("token")) sessionStorage.token = linked.get("token");
+linked.delete("token");
+history.replaceState(null, "", `#${linked}`);
 
 byId("login").onsubmit = (event) => {
   event.preventDefault();
@@ -91,10 +97,18 @@ byId("login").onsubmit = (event) => {
   location.reload();
 };
 byId("measure").onchange = window.onresize = show;
+let wake = () => {};
+window.onhashchange = () => {
+  byId("job").hidden = true;
+  followLog(null);
+  show();
+  wake();
+};
 
 while (sessionStorage.token) {
+  const moved = new Promise((resolve) => (wake = resolve));
   if (!document.hidden) await refresh();
-  await sleep(1000);
+  await Promise.race([sleep(1000), moved]);
 }
-main.hidden = true;
+main.hidden = byId("job").hidden = true;
 byId("login").hidden = false;

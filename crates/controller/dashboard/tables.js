@@ -1,11 +1,9 @@
 // The jobs, and the reasons for moves.
 
-import { badge, byId, count, element, size, span } from "./common.js";
-import { followLog, followed } from "./log.js";
+import { badge, byId, cell, count, element, jobLink, size, span, stateCell } from "./common.js";
 
 const MOST_JOBS = 300;
 const RATE_OVER_S = 10;
-const cell = (className, ...children) => element("td", className, ...children);
 
 // Each running job's recent progress. Programs report no total, so a rate is all that can be shown.
 let trails = new Map();
@@ -19,25 +17,26 @@ function progress(job) {
   return [count(job.progress), element("span", "faint", ` +${count(rate)}/s`)];
 }
 
+const nameCells = (job) => [cell("", jobLink(job)), cell("", badge(job.tenant)), cell("words", job.name.slice(0, 60))];
+
 function jobRow(job) {
-  const why = job.waiting ?? job.reason;
-  const row = element(
-    "tr",
-    job.id === followed ? "chosen" : "",
-    cell("", element("code", "", job.id)),
-    cell("", badge(job.tenant)),
-    cell("words", job.name.slice(0, 60)),
-    cell(`words ${job.state}`, job.state, why ? element("div", "faint", why.slice(0, 300)) : ""),
-    ...[count(job.threads), count(job.nodes), size(job.memory_bytes)].map((text) => cell("n", text)),
-    cell("n", ...progress(job)),
-    cell("n", count(job.moves)),
-  );
-  row.onclick = () => followLog(job);
-  return row;
+  const figures = [count(job.threads), count(job.nodes), size(job.memory_bytes)].map((text) => cell("n", text));
+  return element("tr", "", ...nameCells(job), stateCell(job), ...figures, cell("n", ...progress(job)), cell("n", count(job.moves)));
+}
+
+// How many of its tasks have yet to start. A plain job counts as one.
+export const queued = (job) => job.tasks?.queued ?? Number(job.started_at === null && job.ended_at === null);
+
+export function showQueue(jobs, now) {
+  const row = (job) => {
+    const why = cell("words", job.waiting ?? "they start as its running tasks end");
+    return element("tr", "", ...nameCells(job), cell("n", count(queued(job))), cell("n", span(now - job.submitted_at)), why);
+  };
+  byId("queue").replaceChildren(...jobs.filter(queued).slice(0, MOST_JOBS).map(row));
 }
 
 export function showJobs(jobs, now) {
-  const running = jobs.filter((job) => job.ended_at === null).sort((a, b) => b.threads - a.threads);
+  const running = jobs.filter((job) => job.started_at !== null && job.ended_at === null).sort((a, b) => b.threads - a.threads);
   const ended = jobs.filter((job) => job.ended_at !== null).sort((a, b) => b.ended_at - a.ended_at);
   const recent = (job) => (trails.get(job.id) ?? []).filter((point) => point.at > now - RATE_OVER_S);
   trails = new Map(running.map((job) => [job.id, [...recent(job), { at: now, progress: job.progress }]]));

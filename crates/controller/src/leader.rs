@@ -293,7 +293,7 @@ impl Leader {
                 self.store.sweep(controller.as_deref(), items).await;
             }
             if controller.is_none() {
-                self.outputs.retain(|job| self.state.lock().is_running(job));
+                self.outputs.retain(|job| self.state.lock().may_write(job));
             }
             sleep(SWEEP_EVERY).await;
         }

@@ -1,8 +1,10 @@
 //! What the catalog holds. [`tidewater_model::stored`] says how keys and values may be extended.
 
+mod accounts;
 mod submission;
 
-pub use submission::Submission;
+pub use accounts::{Account, TaskEnd, Usage};
+pub use submission::{Submission, Terms};
 
 use crate::state::TokenHash;
 use crate::store::Segment;
@@ -53,6 +55,12 @@ pub enum Key {
     Tombstone(u64),
     /// `DiskHistory`
     Disk(NodeId),
+    /// [`Account`]
+    Account(JobId),
+    /// `Vec<(u32, TaskEnd)>`: one page of an array's ended tasks, each with its index.
+    Tasks(JobId, u64),
+    /// [`Usage`]: all that the tenant had used by the end of this second since the Unix epoch.
+    Usage(TenantId, u64),
 }
 
 /// Ids are never used twice, even after what they named is gone.
@@ -62,6 +70,9 @@ pub struct LastIds {
     pub session: SessionId,
     pub tenant: TenantId,
     pub members_version: u64,
+    /// Counts submissions and starts, so that no clock decides their order.
+    #[serde(default)]
+    pub serial: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -124,6 +135,23 @@ pub struct History {
     /// Its user has suspended it, and has not resumed it.
     #[serde(default)]
     pub is_suspended: bool,
+    /// It has never had threads. An array never does.
+    #[serde(default)]
+    pub is_queued: bool,
+    /// The jobs that have yet to succeed before it may start.
+    #[serde(default)]
+    pub after: Vec<JobId>,
+    /// Set once it has left the queue, if it was ever there.
+    #[serde(default)]
+    pub start: Option<Start>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Start {
+    pub at: f64,
+    pub serial: u64,
+    /// For a task, how much output its array had then.
+    pub output_offset: u64,
 }
 
 /// A file that a client has been told is stored.
@@ -180,6 +208,9 @@ fn released_format() {
         .extensible::<Amount>("LeaseBound")
         .extensible::<Duration>("Tombstone")
         .extensible::<tidewater_protocol::disk_history::DiskHistory>("Disk")
+        .extensible::<Account>("Account")
+        .extensible::<Vec<(u32, TaskEnd)>>("Tasks")
+        .extensible::<Usage>("Usage")
         .keys::<Key>("key")
         .assert_reads_released("catalog");
 }

@@ -1,6 +1,6 @@
 //! What a job is, and how its threads end.
 
-use crate::{Behaviour, CpuNeed, Digest, JobId, TenantId};
+use crate::{Behaviour, CpuNeed, Digest, JobId, JobRef, Task, TenantId};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -65,6 +65,17 @@ pub struct Job {
     /// The least size of a thread's first extent.
     pub home_bytes: u64,
     pub behaviour: Behaviour,
+    /// Set if it is a task of an array, by whose id users know it.
+    pub task: Option<Task>,
+    /// The memory that each thread is told its machine has. The first release set none.
+    pub machine_bytes: Option<u64>,
+}
+
+impl Job {
+    /// How users name it.
+    pub fn reference(&self) -> JobRef {
+        self.task.map_or(self.id.into(), |it| JobRef { job: it.array, task: Some(it.index) })
+    }
 }
 
 /// How a thread ended.

@@ -8,6 +8,7 @@ pub mod stored;
 pub mod units;
 
 mod amount;
+mod array;
 mod behaviour;
 mod ids;
 mod job;
@@ -16,6 +17,7 @@ mod node;
 mod page_set;
 
 pub use amount::Amount;
+pub use array::{Array, INDEX_VARIABLE, JobRef, ParseArrayError, Task};
 pub use behaviour::Behaviour;
 pub use ids::{
     Digest, Epoch, JobId, NodeId, ParseIdError, SessionId, TenantId, ThreadId, ThreadKey,

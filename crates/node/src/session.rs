@@ -39,7 +39,7 @@ pub struct Session {
     pub members_version: u64,
     pub counters: Counters,
     /// The progress made in each job's ended workers, which is reported until the job ends.
-    pub past_progress: BTreeMap<JobId, u64>,
+    pub past_totals: BTreeMap<JobId, crate::hosting::totals::Totals>,
 
     pub jobs: BTreeMap<JobId, Hosted>,
     /// The latest jobs to end, since entries and offers of theirs may still be on their way.
@@ -119,7 +119,7 @@ impl Session {
             expired: false,
             members_version: 0,
             counters: Default::default(),
-            past_progress: Default::default(),
+            past_totals: Default::default(),
             jobs: Default::default(),
             ended_jobs: Default::default(),
             unfit: Default::default(),

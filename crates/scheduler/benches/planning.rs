@@ -151,5 +151,7 @@ fn job(tenant: u32) -> Job {
         birth_bytes: 1 << 20,
         home_bytes: 0,
         behaviour: Behaviour::CURRENT,
+        task: None,
+        machine_bytes: None,
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A [`Governor`] divides one node's CPUs among its workers, within milliseconds. The one
 //! [`Planner`] tells each governor its weights, places new threads, and orders moves. [`memory`] decides whose
-//! threads are suspended when memory is short.
+//! threads are suspended when memory is short, and [`queue`] which waiting jobs start.
 
 mod governor;
 mod max_min;
@@ -10,6 +10,7 @@ pub mod memory;
 mod meter;
 mod parameters;
 mod planner;
+pub mod queue;
 mod unsaved;
 
 pub use governor::{Decision, Governor, Headroom, Pinning, Rate, Sample};

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, fs, path::PathBuf, time::Instant};
 
 /// In a strict run, a check may be skipped only for what the machine or the checkout lacks, or for
 /// want of a browser. Its reason then has one of these.
-const EXCUSES: [&str; 11] = [
+const EXCUSES: [&str; 10] = [
     "this processor cannot",
     "this kernel cannot",
     "this kernel is not set",
@@ -23,7 +23,6 @@ const EXCUSES: [&str; 11] = [
     "need root, util-linux and nftables",
     "need root and nftables",
     "cores to itself",
-    "chromium",
 ];
 
 pub struct Summary {

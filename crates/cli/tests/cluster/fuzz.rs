@@ -80,7 +80,7 @@ proptest! {
         decode_mutant(&control::Request::Ask(Default::default(), Question::Output(vec![(key, epoch, chunk); 2])), &edits);
         decode_mutant(&control::Reply::Heartbeat(<_>::default()), &edits);
 
-        let record = LogRecord { thread: 1, stream: LogStream::Stdout, bytes: vec![2; 9] };
+        let record = LogRecord { task: None, thread: 1, stream: LogStream::Stdout, bytes: vec![2; 9] };
         let mut page = LogPage { records: vec![record; 2], ..<_>::default() }.encode();
         apply(&edits, &mut page);
         let _ = LogPage::decode(&page);

@@ -2,9 +2,9 @@
 
 use crate::support::{TestCluster, eventually, launch, programs::behave, until};
 use serde_json::Value;
-use std::{fs, process::Command};
+use std::{fs, path::Path, process::Command};
 use tidewater_client::{Client, Config, Launch};
-use tidewater_model::JobId;
+use tidewater_model::{JobId, api::Batch};
 use ureq::{Agent, http::Request, tls::TlsConfig};
 
 /// A plain HTTPS client, as a monitoring system would be. Gives the status and the body.
@@ -122,23 +122,54 @@ fn chromium_shows_the_dashboard_and_takes_no_tenants_word_for_markup() {
     let sly = cluster.path("<img src=x>");
     fs::copy(behave(), &sly).unwrap();
     cluster.submit(&launch(&sly, 1, &["idle"]));
+    let label = Some("<i>sweep</i>".into());
+    let batch = Batch { label, array: Some("0-2%1".into()), ..Batch::default() };
+    let script = ["-c", "echo \"<u>task $TIDEWATER_INDEX\"; exit $TIDEWATER_INDEX"];
+    let array = cluster.submit(&Launch { batch, ..launch(Path::new("/bin/sh"), 1, &script) });
+    let batch = Batch { after: vec![job.to_string()], ..Batch::default() };
+    cluster.submit(&Launch { batch, ..Launch::new(behave()) });
+    cluster.ended(array);
     let link = cluster.tidewater("dashboard").ok();
 
-    let page = eventually("the page has a chart", || {
-        let mut browser = Command::new("chromium");
-        browser.args([
-            "--headless",
-            "--no-sandbox",
-            "--disable-background-networking",
-            "--disable-gpu",
-        ]);
-        browser.args(["--ignore-certificate-errors", "--virtual-time-budget=500", "--dump-dom"]);
-        browser.arg(format!("--user-data-dir={}", cluster.path("browser").display()));
-        let page = browser.arg(link.trim()).output().expect("chromium is installed").stdout;
-        String::from_utf8(page).ok().filter(|page| page.contains("<polygon"))
-    });
+    let show = |place: &str, sign: &str| {
+        eventually("the page is drawn", || {
+            let mut browser = Command::new("chromium");
+            browser.args([
+                "--headless",
+                "--no-sandbox",
+                "--disable-background-networking",
+                "--disable-gpu",
+            ]);
+            browser.args([
+                "--ignore-certificate-errors",
+                "--virtual-time-budget=500",
+                "--dump-dom",
+            ]);
+            browser.arg(format!("--user-data-dir={}", cluster.path("browser").display()));
+            let page = browser
+                .arg(format!("{}{place}", link.trim()))
+                .output()
+                .expect("chromium is installed")
+                .stdout;
+            String::from_utf8(page).ok().filter(|page| page.contains(sign))
+        })
+    };
 
-    for words in ["2 of 2", &job.to_string(), "by hand", "&lt;img src=x&gt;"] {
-        assert!(page.contains(words), "no `{words}` in\n{page}");
-    }
+    let check = |page: String, all: &[&str]| {
+        all.iter().for_each(|words| assert!(page.contains(words), "no `{words}` in\n{page}"));
+    };
+
+    let (name, queued) = ("&lt;i&gt;sweep", format!("it starts after job {job}"));
+    check(
+        show("", "<polygon"),
+        &["2 of 2", &format!("#job={job}"), "by hand", "&lt;img src=x&gt;", name, &queued],
+    );
+    let page = show(&format!("&job={array}"), "&lt;u&gt;task 2");
+    check(
+        page,
+        &[name, "2 of 3 tasks failed", "CPU time", "sh -c 'echo", &format!("#job={array}_1")],
+    );
+    let page = show(&format!("&job={array}_1"), "&lt;u&gt;task 1");
+    assert!(!page.contains("task 2"), "{page}");
+    check(page, &["exited with status 1", "its array"]);
 }

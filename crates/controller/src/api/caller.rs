@@ -18,7 +18,7 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::JobId;
+use tidewater_model::JobRef;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The holder of a valid token, who has reached the leader.
@@ -53,14 +53,14 @@ impl Caller {
         self.leader.release(held).await
     }
 
-    /// Decides something about the caller's job whose id starts with `prefix`.
+    /// Decides something about the caller's job or task that `prefix` names.
     pub async fn with_job<T>(
         &self,
         prefix: &str,
-        decision: impl FnOnce(&mut State, JobId) -> T,
+        decision: impl FnOnce(&mut State, JobRef) -> T,
     ) -> Result<T> {
         let decision = |state: &mut State| {
-            let job = state.find_job(self.scope, prefix)?;
+            let job = state.find(self.scope, prefix)?;
             Ok(decision(state, job))
         };
         self.decide(decision).await?

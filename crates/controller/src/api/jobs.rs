@@ -1,22 +1,36 @@
 //! Lists, awaits, suspends and cancels jobs, and describes their threads.
 
+use super::output::Position;
 use super::{Caller, Patience};
 use crate::error::Result;
+use crate::leader::Leader;
 use axum::Json;
 use axum::extract::{Path, Query};
 use axum::http::StatusCode;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tidewater_model::ThreadId;
-use tidewater_model::api::{JobInfo, ThreadInfo, ThreadPhase};
+use tidewater_model::api::{JobFilter, JobInfo, TaskPage, ThreadInfo, ThreadPhase};
+use tidewater_model::{JobId, ThreadId};
 use tidewater_protocol::wire::peer::{Reply, Request, ThreadState, ThreadStatus};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
+const ARRAY_GLANCE: Duration = Duration::from_millis(50);
 const INSPECT_PATIENCE: Duration = Duration::from_secs(3);
 
-pub async fn list(caller: Caller) -> Result<Json<Vec<JobInfo>>> {
-    caller.decide(|state| state.jobs(caller.scope)).await.map(Json)
+pub async fn list(caller: Caller, Query(filter): Query<JobFilter>) -> Result<Json<Vec<JobInfo>>> {
+    let mut jobs = caller.decide(|state| state.jobs(caller.scope)).await?;
+    jobs.retain(|job| filter.matches(job));
+    Ok(Json(jobs))
+}
+
+pub async fn tasks(
+    caller: Caller,
+    Path(job): Path<String>,
+    Query(Position { offset }): Query<Position>,
+    Query(filter): Query<JobFilter>,
+) -> Result<Json<TaskPage>> {
+    caller.with_job(&job, |state, job| state.tasks(job, offset, &filter)).await?.map(Json)
 }
 
 pub async fn wait(
@@ -27,11 +41,13 @@ pub async fn wait(
     let deadline = patience.deadline();
     loop {
         let (info, mut bell) =
-            caller.with_job(&job, |state, id| (state.job(id), state.bell(id))).await?;
+            caller.with_job(&job, |state, id| (state.job(id), state.bell(id.job))).await?;
         if info.state.has_ended() || Instant::now() >= deadline {
             return Ok(Json(info));
         }
-        caller.wait_for(bell.changed(), deadline - Instant::now()).await;
+        // The bell of an array rings for each of its tasks.
+        let pause = if info.tasks.is_some() { ARRAY_GLANCE } else { Duration::ZERO };
+        caller.wait_for(join(bell.changed(), sleep(pause)), deadline - Instant::now()).await;
     }
 }
 
@@ -51,6 +67,7 @@ pub async fn cancel(
 ) -> Result<Json<JobInfo>> {
     let cancelled = caller.with_job(&job, |state, job| {
         state.cancel(job, force, key);
+        state.settle();
         state.job(job)
     });
     cancelled.await.map(Json)
@@ -78,9 +95,22 @@ pub async fn remove(caller: Caller, Path(job): Path<String>) -> Result<StatusCod
 
 /// The directory says where each thread is, and its node says what it is doing.
 pub async fn threads(caller: Caller, Path(job): Path<String>) -> Result<Json<Vec<ThreadInfo>>> {
-    let (job, (mut threads, owners)) =
-        caller.with_job(&job, |state, id| (id, state.threads(id))).await?;
-    let leader = &caller.leader;
+    let listed = caller.with_job(&job, |state, job| {
+        Vec::from_iter(state.runners(job).into_iter().map(|id| (id, state.threads(id))))
+    });
+    let inspections = listed
+        .await?
+        .into_iter()
+        .map(|(id, (threads, owners))| inspect(&caller.leader, id, threads, owners));
+    Ok(Json(join_all(inspections).await.concat()))
+}
+
+async fn inspect(
+    leader: &Leader,
+    job: JobId,
+    mut threads: Vec<ThreadInfo>,
+    owners: BTreeMap<String, String>,
+) -> Vec<ThreadInfo> {
     let inspections = owners.into_iter().map(async |(name, address)| {
         match leader.ask_node(&address, &Request::Inspect(job), INSPECT_PATIENCE).await {
             Ok(Reply::Threads(statuses)) => {
@@ -100,7 +130,7 @@ pub async fn threads(caller: Caller, Path(job): Path<String>) -> Result<Json<Vec
             None => {}
         }
     }
-    Ok(Json(threads))
+    threads
 }
 
 fn add_status(thread: &mut ThreadInfo, status: &ThreadStatus) {

@@ -7,9 +7,10 @@ use crate::state::{Scope, State};
 use axum::extract;
 use axum::http::header;
 use axum::response::IntoResponse;
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
-use tidewater_model::api::{Health, JobState, NodeState};
+use tidewater_model::api::{Health, JobInfo, JobState, NodeState};
 use tidewater_protocol::wire::control::{Counters, PAUSE_BOUNDS};
 
 /// Below this, a tenant's relative error is only noise.
@@ -70,6 +71,24 @@ fn render(state: &State, scope: Scope) -> String {
         ("suspended", jobs(JobState::Suspended)),
     ];
     page.gauges("jobs", "Jobs that have not ended", "state", rows);
+    let queued = |job: &JobInfo| job.tasks.map_or(job.started_at.is_none().into(), |it| it.queued);
+    let unended = view.jobs.iter().filter(|job| !job.state.has_ended());
+    let mut rows = BTreeMap::from_iter(tenants.iter().map(|it| (&it.name, 0)));
+    unended.for_each(|job| *rows.entry(&job.tenant).or_default() += queued(job));
+    page.gauges("queued_jobs", "Jobs and tasks that have yet to start", "tenant", rows);
+    let usage = state.saved_usage(scope);
+    let rows = usage.iter().map(|it| (&it.tenant, it.cpu_seconds));
+    page.family("cpu_seconds_total", "counter", "CPU time that jobs have used", "tenant", rows);
+    let rows = usage.iter().map(|it| (&it.tenant, it.memory_gib_seconds * f64::from(1 << 30)));
+    page.family(
+        "memory_byte_seconds_total",
+        "counter",
+        "Memory charged, over time",
+        "tenant",
+        rows,
+    );
+    let rows = usage.iter().map(|it| (&it.tenant, it.jobs));
+    page.family("jobs_started_total", "counter", "Jobs and tasks started", "tenant", rows);
     let backlog = view.moving.iter().map(|it| it.threads).sum();
     page.single("move_backlog_threads", "gauge", "Threads in orders not yet finished", backlog);
     for (name, help, count) in [
@@ -110,7 +129,18 @@ impl Page {
         label: &str,
         rows: impl IntoIterator<Item = (impl Display, impl Display)>,
     ) {
-        self.head(name, "gauge", help);
+        self.family(name, "gauge", help, label, rows);
+    }
+
+    fn family(
+        &mut self,
+        name: &str,
+        kind: &str,
+        help: &str,
+        label: &str,
+        rows: impl IntoIterator<Item = (impl Display, impl Display)>,
+    ) {
+        self.head(name, kind, help);
         rows.into_iter().for_each(|(key, value)| self.row(name, label, key, value));
     }
 

@@ -47,6 +47,7 @@ fn router(controller: Arc<Controller>) -> Router {
         .route("/jobs/{job}/cancel", post(jobs::cancel))
         .route("/jobs/{job}/suspend", post(jobs::suspend))
         .route("/jobs/{job}/resume", post(jobs::resume))
+        .route("/jobs/{job}/tasks", get(jobs::tasks))
         .route("/jobs/{job}/threads", get(jobs::threads))
         .route("/jobs/{job}/log", get(output::log))
         .route("/jobs/{job}/files", get(output::files))
@@ -62,6 +63,7 @@ fn router(controller: Arc<Controller>) -> Router {
         .route("/nodes/{name}/arrivals", get(nodes::arrivals))
         .route("/share", get(nodes::shares))
         .route("/decisions", get(nodes::decisions))
+        .route("/usage", get(tenants::usage))
         .route("/tenants", get(tenants::list))
         .route("/tenants/{name}", tenant)
         .route("/tenants/{name}/tokens", post(tenants::new_token).delete(tenants::revoke_tokens));

@@ -30,8 +30,9 @@ pub async fn move_threads(
         let text = format!("a move names at most {MOST_NAMED_THREADS} threads; make several");
         return Err(Error::Invalid(text));
     }
-    let begun =
-        caller.with_job(&job, |state, job| state.begin_move(caller.scope, job, &to, threads));
+    let begun = caller.with_job(&job, |state, job| {
+        state.begin_move(caller.scope, state.find_runner(job)?, &to, threads)
+    });
     let mut pending = begun.await??;
     let (threads, mut wait) = (pending.threads_left(), Duration::ZERO);
     loop {

@@ -20,10 +20,12 @@ use utoipa::OpenApi;
     Problem,
     ShareInfo,
     Submit,
+    TaskPage,
     TenantChange,
     TenantInfo,
     ThreadInfo,
-    Token
+    Token,
+    UsageInfo
 )))]
 struct Schemas;
 
@@ -32,7 +34,7 @@ const ROUTES: &[(&str, &str, &str, &str)] = &[
     ("head /v1/blobs/{digest}", "-", "-", "Whether a file with this BLAKE3 digest is stored"),
     ("put /v1/blobs/{digest}", "bytes", "-", "Upload a program or an input"),
     ("post /v1/jobs", "Submit", "JobInfo", "Start a job; a repeat of its key returns the same job"),
-    ("get /v1/jobs", "-", "[JobInfo]", "List jobs, oldest first"),
+    ("get /v1/jobs?state&tenant&name", "-", "[JobInfo]", "List jobs, oldest first"),
     ("get /v1/jobs/{job}?wait_s", "-", "JobInfo", "Show a job, or wait for it to end"),
     ("delete /v1/jobs/{job}", "-", "-", "Delete an ended job, with its output and files"),
     ("post /v1/jobs/{job}/cancel", "-", "JobInfo", "Cancel a job"),
@@ -40,7 +42,8 @@ const ROUTES: &[(&str, &str, &str, &str)] = &[
     ("post /v1/jobs/{job}/resume", "-", "JobInfo", "Let a suspended job go on"),
     ("get /v1/jobs/{job}/log?offset&wait_s", "-", "bytes", "A page of output, in binary"),
     ("get /v1/jobs/{job}/files", "-", "[OutputFile]", "List the files that a job wrote"),
-    ("get /v1/jobs/{job}/file?thread&name", "-", "bytes", "One of a job's files"),
+    ("get /v1/jobs/{job}/file?thread&name&task", "-", "bytes", "One of a job's files"),
+    ("get /v1/jobs/{job}/tasks?offset&state", "-", "TaskPage", "List an array's tasks"),
     ("get /v1/jobs/{job}/threads", "-", "[ThreadInfo]", "List a job's threads"),
     ("post /v1/jobs/{job}/move", "Move", "Moved", "Move threads, and reply when they are there"),
     ("get /v1/cluster", "-", "ClusterInfo", "The version, the leader and the token's tenant"),
@@ -53,6 +56,7 @@ const ROUTES: &[(&str, &str, &str, &str)] = &[
     ("get /v1/nodes/{name}/arrivals?from_serial", "-", "[ArrivalInfo]", "Moves in (administrator)"),
     ("get /v1/share", "-", "[ShareInfo]", "CPU against entitlement, over the last 60 s"),
     ("get /v1/decisions?from_serial", "-", "[Decision]", "Orders to move threads, and why"),
+    ("get /v1/usage?since_s", "-", "[UsageInfo]", "What each tenant's jobs have used"),
     ("get /v1/tenants", "-", "[TenantInfo]", "List tenants"),
     ("post /v1/tenants/{name}", "TenantChange", "TenantInfo", "Add a tenant (administrator)"),
     ("patch /v1/tenants/{name}", "TenantChange", "TenantInfo", "Change a tenant (administrator)"),
@@ -76,9 +80,11 @@ pub fn describe() -> Value {
         let (method, target) = request.split_once(' ').expect("a method comes first");
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
         let in_path = path.split('/').filter_map(|part| part.strip_prefix('{')?.strip_suffix('}'));
-        let in_query = query.split_terminator('&').map(|name| parameter(name, "query"));
+        let in_query = query
+            .split_terminator('&')
+            .map(|name| parameter(name, "query", path.ends_with("/file") && name != "task"));
         let parameters =
-            Vec::from_iter(in_path.map(|name| parameter(name, "path")).chain(in_query));
+            Vec::from_iter(in_path.map(|name| parameter(name, "path", true)).chain(in_query));
         let status = if reply == "-" && method != "head" { "204" } else { "200" };
         let operation = &mut api["paths"][path][method];
         *operation = json!({
@@ -97,13 +103,12 @@ pub fn describe() -> Value {
     api
 }
 
-fn parameter(name: &str, place: &str) -> Value {
+fn parameter(name: &str, place: &str, required: bool) -> Value {
     let kind = match name {
-        "wait_s" | "shares_after_at" => "number",
-        "offset" | "from_serial" | "thread" => "integer",
+        "wait_s" | "since_s" | "shares_after_at" => "number",
+        "offset" | "task" | "from_serial" | "thread" => "integer",
         _ => "string",
     };
-    let required = kind == "string" || name == "thread";
     json!({ "name": name, "in": place, "required": required, "schema": { "type": kind } })
 }
 

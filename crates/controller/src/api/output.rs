@@ -3,6 +3,7 @@
 use super::{Caller, Patience};
 use crate::error::{Error, Result};
 use crate::output::{Reader, Record};
+use crate::state::State;
 use crate::store::PIECE_BYTES;
 use axum::Json;
 use axum::body::Body;
@@ -11,8 +12,8 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use serde::Deserialize;
 use std::time::Duration;
-use tidewater_model::ThreadId;
 use tidewater_model::api::{LogPage, LogRecord, LogStream, OutputFile};
+use tidewater_model::{JobRef, ThreadId};
 use tidewater_protocol::wire::control::Stream;
 use tokio::time::Instant;
 
@@ -22,11 +23,12 @@ const SKIP_FILES_FOR: Duration = Duration::from_secs(1);
 #[derive(Deserialize)]
 pub struct Position {
     #[serde(default)]
-    offset: u64,
+    pub offset: u64,
 }
 
 #[derive(Deserialize)]
 pub struct FileName {
+    task: Option<u32>,
     thread: u64,
     name: String,
 }
@@ -39,55 +41,68 @@ pub async fn log(
 ) -> Result<Vec<u8>> {
     let deadline = patience.deadline();
     loop {
-        let ((segments, ended), mut bell) =
-            caller.with_job(&job, |state, job| (state.output(job), state.bell(job))).await?;
+        let look = |state: &mut State, it: JobRef| {
+            (it.task, state.output(it.job).0, state.output_span(it), state.bell(it.job))
+        };
+        let (task, segments, (span, ended), mut bell) = caller.with_job(&job, look).await?;
+        let offset = offset.max(span.start);
         let mut reader = Reader::new(caller.leader.store.clone(), segments, offset);
-        if reader.is_at_end() && !ended && Instant::now() < deadline {
+        if offset >= span.end && !ended && Instant::now() < deadline {
             caller.wait_for(bell.changed(), deadline - Instant::now()).await;
             continue;
         }
         let (mut records, skip_until) = (Vec::new(), Instant::now() + SKIP_FILES_FOR);
         while records.is_empty()
+            && reader.offset < span.end
             && (reader.offset == offset || Instant::now() < skip_until)
             && let Some(more) = reader.next(PIECE_BYTES).await?
         {
-            records.extend(more.into_iter().filter_map(|(_, record)| in_log(record)));
+            let more = more.into_iter().filter_map(|(_, record)| in_log(record));
+            let wanted = more.filter(|record| task.is_none() || record.task == task);
+            // One task's log reads like a plain job's.
+            records.extend(wanted.map(|it| LogRecord { task: it.task.xor(task), ..it }));
         }
-        let ended = ended && reader.is_at_end();
+        let ended = ended && reader.offset >= span.end;
         return Ok(LogPage { next_offset: reader.offset, ended, records }.encode());
     }
 }
 
-fn in_log(Record { thread, chunk }: Record) -> Option<LogRecord> {
+fn in_log(Record { thread, chunk, task }: Record) -> Option<LogRecord> {
     let stream = match chunk.stream {
         Stream::Stdout => LogStream::Stdout,
         Stream::Stderr => LogStream::Stderr,
         Stream::File(_) | Stream::EmptyFile(_) | Stream::Mode(..) | Stream::Restart => return None,
     };
-    Some(LogRecord { thread: thread.0, stream, bytes: chunk.bytes.into() })
+    Some(LogRecord { task, thread: thread.0, stream, bytes: chunk.bytes.into() })
 }
 
 pub async fn files(caller: Caller, Path(job): Path<String>) -> Result<Json<Vec<OutputFile>>> {
-    let (job, (segments, _)) = caller.with_job(&job, |state, job| (job, state.output(job))).await?;
+    let (JobRef { job, task }, (segments, _)) =
+        caller.with_job(&job, |state, it| (it, state.output(it.job))).await?;
     let mut listing = caller.leader.outputs.listing(job).lock_owned().await;
     listing.catch_up(caller.leader.store.clone(), segments).await?;
-    Ok(Json(listing.list()))
+    let mut files = listing.list();
+    files.retain(|file| task.is_none() || file.task == task);
+    Ok(Json(files))
 }
 
 pub async fn file(
     caller: Caller,
     Path(job): Path<String>,
-    Query(FileName { thread, name }): Query<FileName>,
+    Query(FileName { task, thread, name }): Query<FileName>,
 ) -> Result<impl IntoResponse> {
-    let job = caller.with_job(&job, |_, job| job).await?;
+    let (job, task) = caller.with_job(&job, |_, it| (it.job, it.task.or(task))).await?;
     let (leader, store) = (&caller.leader, &caller.leader.store);
     // Locked first, so that the listing cannot get ahead of these segments.
     let mut listing = leader.outputs.listing(job).lock_owned().await;
     let (segments, _) = caller.decide(|state| state.output(job)).await?;
     listing.catch_up(store.clone(), segments.clone()).await?;
-    let file = listing.files.get(&(ThreadId(thread), name.clone())).cloned().ok_or_else(|| {
-        Error::NotFound(format!("thread {thread} of job {job} has written no file named {name}"))
-    })?;
+    let file =
+        listing.files.get(&((task, ThreadId(thread)), name.clone())).cloned().ok_or_else(|| {
+            Error::NotFound(format!(
+                "thread {thread} of job {job} has written no file named {name}"
+            ))
+        })?;
 
     let mut reader = Reader::new(store.clone(), segments, 0);
     // Once the header has gone, a client cannot tell lost output from a broken connection.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 const POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'";
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 8] = [
+const FILES: [(&str, &str, &str); 9] = [
     ("/", "text/html; charset=utf-8", include_str!("../../dashboard/index.html")),
     ("/style.css", "text/css", include_str!("../../dashboard/style.css")),
     ("/main.js", SCRIPT, include_str!("../../dashboard/main.js")),
@@ -20,6 +20,7 @@ const FILES: [(&str, &str, &str); 8] = [
     ("/machines.js", SCRIPT, include_str!("../../dashboard/machines.js")),
     ("/shares.js", SCRIPT, include_str!("../../dashboard/shares.js")),
     ("/tables.js", SCRIPT, include_str!("../../dashboard/tables.js")),
+    ("/job.js", SCRIPT, include_str!("../../dashboard/job.js")),
     ("/log.js", SCRIPT, include_str!("../../dashboard/log.js")),
 ];
 

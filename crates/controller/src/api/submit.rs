@@ -3,15 +3,18 @@
 use super::Caller;
 use super::blobs::{keep_again, store_error};
 use crate::error::{Error, Result};
-use crate::state::{Admission, Scope};
+use crate::records::Terms;
+use crate::state::{Admission, Scope, State};
 use crate::store::Store;
 use axum::Json;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewater_model::Recovery;
-use tidewater_model::api::{JobInfo, Submit};
+use tidewater_model::api::{Batch, JobInfo, Submit};
 use tidewater_model::units::Size;
-use tidewater_model::{Extent, INPUT_SPACE, Input, JobSpec, image};
+use tidewater_model::{
+    Array, Extent, INPUT_SPACE, Input, JobId, JobRef, JobSpec, PAGE_BYTES, image,
+};
 use tidewater_protocol::job_recovery::MOST_RANKS;
 use tidewater_sabotage::{Bug, Step, planted, reach};
 use tidewater_worker::program::{self, Footprint, HEAD_BYTES};
@@ -21,6 +24,7 @@ use tokio::time::{Instant, sleep};
 /// A job's description is one record of the catalog, and goes to every node that runs it.
 const MOST_DESCRIPTION_BYTES: usize = 256 << 10;
 const LONGEST_NAME_BYTES: usize = 255;
+const MOST_DEPENDENCIES: usize = 1000;
 const MOST_PROGRAM_BYTES: u64 = 2 << 30;
 /// How long to hold a request while the free quota is found out. The client then asks again.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -28,7 +32,8 @@ const ASK_EVERY: Duration = Duration::from_millis(5);
 
 pub async fn submit(caller: Caller, Json(submit): Json<Submit>) -> Result<Json<JobInfo>> {
     check(&submit).map_err(Error::Invalid)?;
-    let find = |state: &mut crate::state::State| {
+    let terms = terms_of(&submit.batch).map_err(Error::Invalid)?;
+    let find = |state: &mut State| {
         let tenant = state.tenant_for(caller.scope, submit.tenant.as_deref())?;
         Ok((tenant, state.submitted(tenant, &submit.key).map(|job| state.job(job))))
     };
@@ -36,6 +41,11 @@ pub async fn submit(caller: Caller, Json(submit): Json<Submit>) -> Result<Json<J
         (_, Some(earlier)) => return Ok(Json(earlier)),
         (tenant, None) => tenant,
     };
+    let after = match &submit.batch.after[..] {
+        [] => Vec::new(),
+        names => caller.decide(|state| find_all(state, caller.scope, names)).await??,
+    };
+    let queues = submit.batch.queue || terms.array.is_some() || !after.is_empty();
     let digests = [submit.program].into_iter().chain(submit.inputs.iter().map(|it| it.digest));
     let digests = Vec::from_iter(digests);
     let sizes = keep_again(&caller, Some(tenant), &digests).await?;
@@ -51,23 +61,77 @@ pub async fn submit(caller: Caller, Json(submit): Json<Submit>) -> Result<Json<J
     };
     let one_cpu_kind = submit.one_cpu_kind;
     let spec = specify(submit, footprint, &sizes[1..])?;
-    let admission = Admission { tenant, key, spec, footprint, seed: rand::random(), one_cpu_kind };
+    let admission = Admission {
+        tenant,
+        key,
+        spec,
+        footprint,
+        seed: rand::random(),
+        one_cpu_kind,
+        terms,
+        queues,
+        after,
+    };
 
     let deadline = Instant::now() + PATIENCE;
     loop {
+        let has_waited = Instant::now() >= deadline;
         let admitted = caller.decide(|state| {
             if caller.scope != Scope::Admin && state.submitted(tenant, &admission.key).is_none() {
-                state.check_records(tenant, 1, admission.spec.description_bytes())?;
+                state.check_records(
+                    tenant,
+                    1,
+                    admission.spec.description_bytes() + admission.terms.task_record_bytes(),
+                )?;
             }
-            let job = state.admit(&admission)?;
+            let job = state.admit(&admission, has_waited)?;
             state.settle();
             Ok(state.job(job))
         });
         match admitted.await? {
-            Err(Error::Unavailable(_)) if Instant::now() < deadline => sleep(ASK_EVERY).await,
+            Err(Error::Unavailable(_)) if !has_waited => sleep(ASK_EVERY).await,
             outcome => return outcome.map(Json).inspect(|_| reach(Step::Admitted)),
         }
     }
+}
+
+fn terms_of(batch: &Batch) -> Result<Terms, String> {
+    let is_plain = |it: &String| {
+        (1..=LONGEST_NAME_BYTES).contains(&it.len()) && !it.contains(char::is_control)
+    };
+    if !batch.label.as_ref().is_none_or(is_plain) {
+        return Err(format!(
+            "a job's name is 1 to {LONGEST_NAME_BYTES} bytes, with no control character"
+        ));
+    } else if batch.after.len() > MOST_DEPENDENCIES {
+        return Err(format!(
+            "a job waits for at most {MOST_DEPENDENCIES} others; make those an array"
+        ));
+    }
+    let array = batch.array.as_deref().map(str::parse::<Array>).transpose();
+    let time_limit = batch.time_limit_s.map(|seconds| {
+        period(seconds)
+            .ok_or(format!("a time limit of {seconds} s is out of range; leave it out for none"))
+    });
+    Ok(Terms {
+        label: batch.label.clone(),
+        array: array.map_err(|bad| format!("the array cannot be run: {bad}"))?,
+        time_limit: time_limit.transpose()?,
+    })
+}
+
+fn period(seconds: f64) -> Option<Duration> {
+    Duration::try_from_secs_f64(seconds).ok().filter(|it| seconds < 1e9 && !it.is_zero())
+}
+
+fn find_all(state: &State, scope: Scope, names: &[String]) -> Result<Vec<JobId>> {
+    let find = |name: &String| match state.find(scope, name)? {
+        JobRef { job, task: None } => Ok(job),
+        JobRef { job, .. } => Err(Error::Invalid(format!(
+            "a job can wait only for a whole array; write --after {job}"
+        ))),
+    };
+    names.iter().map(find).collect()
 }
 
 fn check(submit: &Submit) -> Result<(), String> {
@@ -134,16 +198,24 @@ fn inspect(store: &Store, submit: &Submit, bytes: u64) -> Result<Footprint> {
             Size(cap)
         )));
     }
+    let reserve_bytes = submit.batch.reserve_bytes.unwrap_or(0);
+    if let Some(cap) = submit.memory_cap_bytes.filter(|&cap| cap < reserve_bytes) {
+        return Err(Error::Invalid(format!(
+            "a thread that is capped at {} cannot use {}; raise --memory, or lower --reserve",
+            Size(cap),
+            Size(reserve_bytes)
+        )));
+    }
+    let birth_bytes = footprint.birth_bytes.max(reserve_bytes - reserve_bytes % PAGE_BYTES);
     let home_bytes = Extent::class_for(footprint.home_bytes).unwrap_or(u64::MAX);
-    Ok(Footprint { home_bytes, ..footprint })
+    Ok(Footprint { home_bytes, birth_bytes, ..footprint })
 }
 
 fn specify(submit: Submit, program: Footprint, input_sizes: &[u64]) -> Result<JobSpec> {
     let recovery = choose_recovery(submit.recovery, submit.ranks, program)?;
     let Submit { name, program, args, env, ranks, memory_cap_bytes, .. } = submit;
     let every = submit.checkpoint_every_s.map(|seconds| {
-        let every = Duration::try_from_secs_f64(seconds).ok().filter(|_| seconds < 1e9);
-        every.filter(|every| !every.is_zero()).ok_or_else(|| {
+        period(seconds).ok_or_else(|| {
             Error::Invalid(format!("cannot checkpoint every {seconds} s; give a time, or never"))
         })
     });

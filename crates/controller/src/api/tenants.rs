@@ -1,12 +1,13 @@
 //! Tenants and their tokens.
 
 use super::{Admin, Caller};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::state::TokenHash;
 use axum::Json;
-use axum::extract::Path;
+use axum::extract::{Path, Query};
 use axum::http::StatusCode;
-use tidewater_model::api::{TenantChange, TenantInfo, Token};
+use std::time::Duration;
+use tidewater_model::api::{TenantChange, TenantInfo, Token, UsageInfo};
 
 pub async fn list(caller: Caller) -> Result<Json<Vec<TenantInfo>>> {
     caller.decide(|state| state.tenants(caller.scope)).await.map(Json)
@@ -43,4 +44,19 @@ pub async fn new_token(Admin(leader): Admin, Path(name): Path<String>) -> Result
 pub async fn revoke_tokens(Admin(leader): Admin, Path(name): Path<String>) -> Result<StatusCode> {
     leader.decide(|state| state.change_tokens(&name, Vec::clear)).await??;
     Ok(StatusCode::NO_CONTENT)
+}
+
+#[derive(serde::Deserialize)]
+pub struct Period {
+    since_s: Option<f64>,
+}
+
+pub async fn usage(
+    caller: Caller,
+    Query(Period { since_s }): Query<Period>,
+) -> Result<Json<Vec<UsageInfo>>> {
+    let since = since_s.map(Duration::try_from_secs_f64).transpose();
+    let since = since
+        .map_err(|_| Error::Invalid("since_s must be a number of seconds, from 0 up".into()))?;
+    caller.decide(|state| state.usage(caller.scope, since)).await.map(Json)
 }

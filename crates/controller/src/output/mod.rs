@@ -11,11 +11,12 @@ pub use reader::{Files, Reader};
 
 use crate::error::{Error, Result};
 use crate::leader::Leader;
+use crate::state::State;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tidewater_model::{Epoch, JobId, ThreadId, ThreadKey};
+use tidewater_model::{Epoch, JobId, JobRef, ThreadId, ThreadKey};
 use tidewater_protocol::wire::cell::Sender;
 use tidewater_protocol::wire::control::{Mark, OutputChunk};
 use tokio::sync::mpsc;
@@ -29,6 +30,18 @@ const LISTINGS_KEPT: usize = 16;
 pub struct Record {
     pub thread: ThreadId,
     pub chunk: OutputChunk,
+    /// An array's tasks all write to its output.
+    #[serde(default)]
+    pub task: Option<u32>,
+}
+
+/// A thread, with its task if the job is an array.
+pub type Author = (Option<u32>, ThreadId);
+
+impl Record {
+    fn author(&self) -> Author {
+        (self.task, self.thread)
+    }
 }
 
 /// A leader's writers, one for each running job that has written, and its listings.
@@ -62,10 +75,16 @@ impl Leader {
         sender: Sender,
         chunks: Vec<(ThreadKey, Epoch, OutputChunk)>,
     ) -> Result<Vec<Mark>> {
-        let keys = Vec::from_iter(chunks.iter().map(|(key, ..)| *key));
+        let find = |state: &State, key: &ThreadKey| {
+            let JobRef { job, task } = state.reference(key.job)?;
+            Some((job, (task, key.thread)))
+        };
+        let authors =
+            self.decide_at_once(|state| Vec::from_iter(chunks.iter().map(|it| find(state, &it.0))));
         let mut by_job = BTreeMap::<JobId, Vec<_>>::new();
-        for (key, epoch, chunk) in chunks {
-            by_job.entry(key.job).or_default().push((epoch, Record { thread: key.thread, chunk }));
+        for ((key, epoch, chunk), author) in chunks.into_iter().zip(&authors) {
+            let Some((job, (task, thread))) = *author else { continue };
+            by_job.entry(job).or_default().push((key, epoch, Record { thread, chunk, task }));
         }
         let deliveries = by_job.into_iter().map(async |(job, records)| {
             let (delivery, stored) = Delivery::new(sender.clone(), records);
@@ -86,8 +105,8 @@ impl Leader {
         if let Some(trouble) = trouble.filter(|_| ends.is_empty()) {
             return Err(trouble);
         }
-        let end = |key: &ThreadKey| ends.get(&key.job)?.get(&key.thread).copied();
-        Ok(keys.iter().map(|key| end(key).unwrap_or_default()).collect())
+        let end = |(job, author)| ends.get(&job)?.get(&author).copied();
+        Ok(authors.into_iter().map(|it| it.and_then(end).unwrap_or_default()).collect())
     }
 
     fn writer(self: &Arc<Self>, job: JobId) -> Result<mpsc::Sender<Delivery>> {

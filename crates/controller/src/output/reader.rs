@@ -1,13 +1,13 @@
 //! Reads confirmed output back: in order, or one file of it.
 
-use super::Record;
+use super::{Author, Record};
 use crate::error::{Error, Result};
 use crate::store::{PIECE_BYTES, Segment, Store, is_lost};
 use std::collections::BTreeMap;
 use std::io::ErrorKind::{InvalidData, InvalidInput};
 use std::sync::Arc;
 use tidewater_model::api::OutputFile;
-use tidewater_model::{ThreadId, stored};
+use tidewater_model::stored;
 use tidewater_protocol::wire::control::Stream;
 
 pub struct Reader {
@@ -21,9 +21,9 @@ pub struct Reader {
 #[derive(Default)]
 pub struct Files {
     listed_to: u64,
-    pub files: BTreeMap<(ThreadId, String), File>,
+    pub files: BTreeMap<(Author, String), File>,
     /// Those of its files and folders that are not the usual ones.
-    modes: BTreeMap<ThreadId, BTreeMap<String, u16>>,
+    modes: BTreeMap<Author, BTreeMap<String, u16>>,
 }
 
 #[derive(Clone, Default)]
@@ -36,10 +36,6 @@ pub struct File {
 impl Reader {
     pub fn new(store: Arc<Store>, segments: Vec<Segment>, offset: u64) -> Self {
         Self { store, segments, offset }
-    }
-
-    pub fn is_at_end(&self) -> bool {
-        self.offset >= self.segments.iter().map(|segment| segment.len).sum()
     }
 
     /// Reads the last of these records in each segment. A segment that is damaged anywhere fails
@@ -96,11 +92,12 @@ impl Reader {
 
 impl Files {
     pub fn list(&self) -> Vec<OutputFile> {
-        let describe = |((thread, name), file): (&(ThreadId, String), &File)| {
-            let mode = |path: &str| Some(self.modes.get(thread)?.get(path)? & 0o777);
+        let describe = |((author, name), file): (&(Author, String), &File)| {
+            let mode = |path: &str| Some(self.modes.get(author)?.get(path)? & 0o777);
             let folders = name.match_indices('/').map(|(end, _)| mode(&name[..end]));
             OutputFile {
-                thread: thread.0,
+                task: author.0,
+                thread: author.1.0,
                 name: name.clone(),
                 bytes: file.bytes,
                 mode: mode(name).unwrap_or(OutputFile::USUAL_MODE),
@@ -116,19 +113,20 @@ impl Files {
     pub async fn catch_up(&mut self, store: Arc<Store>, segments: Vec<Segment>) -> Result<()> {
         let mut reader = Reader::new(store, segments, self.listed_to);
         while let Some(records) = reader.next(PIECE_BYTES).await? {
-            for (offset, Record { thread, chunk }) in records {
+            for (offset, record) in records {
+                let (author, chunk) = (record.author(), record.chunk);
                 if let Stream::File(name) = chunk.stream {
-                    let file = self.files.entry((thread, name)).or_default();
+                    let file = self.files.entry((author, name)).or_default();
                     file.bytes += chunk.bytes.len() as u64;
                     file.records.push(offset);
                 } else if let Stream::EmptyFile(name) = chunk.stream {
-                    self.files.entry((thread, name)).or_default();
+                    self.files.entry((author, name)).or_default();
                 } else if let Stream::Mode(name, mode) = chunk.stream {
-                    self.modes.entry(thread).or_default().insert(name, mode);
+                    self.modes.entry(author).or_default().insert(name, mode);
                 } else if chunk.stream == Stream::Restart {
-                    self.modes.remove(&thread);
-                    let of_thread = self.files.range((thread, String::new())..).map(|(key, _)| key);
-                    let void = Vec::from_iter(of_thread.take_while(|key| key.0 == thread).cloned());
+                    self.modes.remove(&author);
+                    let of_thread = self.files.range((author, String::new())..).map(|(key, _)| key);
+                    let void = Vec::from_iter(of_thread.take_while(|key| key.0 == author).cloned());
                     void.iter().for_each(|key| _ = self.files.remove(key));
                 }
             }

@@ -1,19 +1,19 @@
 //! Counts the stored bytes of files whose delivery began again, as after a crash. Nobody can fetch them.
 
+use super::Author;
 use std::collections::BTreeMap;
-use tidewater_model::ThreadId;
 use tidewater_protocol::wire::control::Stream;
 
 #[derive(Default)]
 pub struct Voided {
     pub bytes: u64,
     /// What each thread has stored of its files since it last began.
-    standing_bytes: BTreeMap<ThreadId, u64>,
+    standing_bytes: BTreeMap<Author, u64>,
 }
 
 impl Voided {
     /// Takes note of a record that has so many bytes on the disk.
-    pub fn note(&mut self, thread: ThreadId, stream: &Stream, bytes: u64) {
+    pub fn note(&mut self, thread: Author, stream: &Stream, bytes: u64) {
         match stream {
             Stream::File(_) | Stream::EmptyFile(_) | Stream::Mode(..) => {
                 *self.standing_bytes.entry(thread).or_default() += bytes
@@ -23,7 +23,7 @@ impl Voided {
         }
     }
 
-    pub fn retain(&mut self, may_write: impl Fn(ThreadId) -> bool) {
+    pub fn retain(&mut self, may_write: impl Fn(Author) -> bool) {
         self.standing_bytes.retain(|&thread, _| may_write(thread));
     }
 }

@@ -6,14 +6,14 @@
 //! threads send it again.
 
 use super::voided::Voided;
-use super::{Reader, Record};
+use super::{Author, Reader, Record};
 use crate::error::{Error, Result};
 use crate::leader::Leader;
 use crate::store::{Item, PIECE_BYTES, Segment, frames};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use tidewater_model::{Epoch, JobId, ThreadId, ThreadKey};
+use tidewater_model::{Epoch, JobId, JobRef, ThreadKey};
 use tidewater_protocol::wire::cell::Sender;
 use tidewater_protocol::wire::control::{Mark, OutputChunk, Stream};
 use tidewater_sabotage::{Bug, Step, planted, reach};
@@ -28,10 +28,10 @@ const QUEUED_DELIVERIES: usize = 2048;
 const AWAITED_READ_BYTES: u64 = 16 << 20;
 
 /// How far each thread's output goes.
-type Ends = BTreeMap<ThreadId, Mark>;
+type Ends = BTreeMap<Author, Mark>;
 
 /// A node's records for one job, each with the epoch of the copy that wrote it.
-type Sent = (Sender, Vec<(Epoch, Record)>);
+type Sent = (Sender, Vec<(ThreadKey, Epoch, Record)>);
 
 pub struct Delivery {
     sent: Sent,
@@ -41,7 +41,7 @@ pub struct Delivery {
 impl Delivery {
     pub fn new(
         sender: Sender,
-        records: Vec<(Epoch, Record)>,
+        records: Vec<(ThreadKey, Epoch, Record)>,
     ) -> (Self, oneshot::Receiver<Result<Arc<Ends>>>) {
         let (stored, receiver) = oneshot::channel();
         (Self { sent: (sender, records), stored }, receiver)
@@ -87,17 +87,23 @@ impl Writer {
     /// Returns the ends of the threads that these records name.
     async fn store(&mut self, sent: Vec<Sent>) -> Result<Ends> {
         let (leader, job) = (&self.leader, self.job);
-        let records =
-            sent.iter().flat_map(|(sender, records)| records.iter().map(move |it| (sender, it)));
+        let writers =
+            BTreeSet::from_iter(sent.iter().flat_map(|it| &it.1).map(|(key, ..)| key.job));
         let current: Option<Vec<bool>> = leader.decide_at_once(|state| {
-            let is_current = |(sender, (epoch, record)): (&Sender, &(Epoch, Record))| {
-                let key = ThreadKey { job, thread: record.thread };
-                // The job would not wait for a second delivery, so the first must stand.
-                let voids_delivery =
-                    record.chunk.stream == Stream::Restart && state.has_delivered_files(key);
-                state.is_current(sender, key, *epoch) && !voids_delivery
-            };
-            state.is_running(job).then(|| records.map(is_current).collect())
+            let records = sent
+                .iter()
+                .flat_map(|(sender, records)| records.iter().map(move |it| (sender, it)));
+            let is_current =
+                |(sender, &(key, epoch, ref record)): (&Sender, &(ThreadKey, Epoch, Record))| {
+                    // The job would not wait for a second delivery, so the first must stand.
+                    let voids_delivery =
+                        record.chunk.stream == Stream::Restart && state.has_delivered_files(key);
+                    state.is_current(sender, key, epoch) && !voids_delivery
+                };
+            writers
+                .iter()
+                .any(|&it| state.is_running(it))
+                .then(|| records.map(is_current).collect())
         });
         let current = current.ok_or_else(|| Error::Refused(format!("job {job} has ended")))?;
         let open = match &mut self.open {
@@ -106,12 +112,13 @@ impl Writer {
         };
 
         let (mut ends, mut frames, mut taken) = (Ends::new(), Vec::new(), Vec::new());
-        for ((_, record), current) in sent.into_iter().flat_map(|(_, records)| records).zip(current)
+        for ((.., record), current) in
+            sent.into_iter().flat_map(|(_, records)| records).zip(current)
         {
-            let known = open.ends.get(&record.thread).copied().unwrap_or_default();
-            let end = ends.entry(record.thread).or_insert(known);
+            let known = open.ends.get(&record.author()).copied().unwrap_or_default();
+            let end = ends.entry(record.author()).or_insert(known);
             let (thread, stream, before) =
-                (record.thread, record.chunk.stream.clone(), frames.len());
+                (record.author(), record.chunk.stream.clone(), frames.len());
             if current {
                 take_new(record, end, &mut frames, open.segment.len);
             }
@@ -143,7 +150,11 @@ impl Writer {
         if open.ends.len() > 2 * open.ends_kept + SPARE_ENDS {
             // A thread that is gone for good can write no more, and a job may spawn without end.
             leader.decide_at_once(|state| {
-                open.ends.retain(|&thread, _| state.has_thread(ThreadKey { job, thread }));
+                open.ends.retain(|&(task, thread), _| {
+                    state
+                        .runner(JobRef { job, task })
+                        .is_some_and(|job| state.has_thread(ThreadKey { job, thread }))
+                });
             });
             open.voided.retain(|thread| open.ends.contains_key(&thread));
             open.ends_kept = open.ends.len();
@@ -155,7 +166,7 @@ impl Writer {
                 return Err(cannot_store(error));
             }
             reach(Step::OutputCopied);
-            leader.decide(|state| state.extend_output(job, segment)).await??;
+            leader.decide(|state| state.extend_output(job, segment, &writers)).await??;
             open.confirmed_len = segment.len;
         }
         Ok(ends)
@@ -196,10 +207,11 @@ impl Open {
         let (mut ends, mut voided) = (Ends::new(), Voided::default());
         while let Some(records) = reader.next(PIECE_BYTES).await? {
             let next_offsets = records.iter().skip(1).map(|(at, _)| *at).chain([reader.offset]);
-            for ((at, Record { thread, chunk }), next_at) in records.iter().zip(next_offsets) {
-                let end = ends.entry(*thread).or_default();
+            for ((at, record), next_at) in records.iter().zip(next_offsets) {
+                let chunk = &record.chunk;
+                let end = ends.entry(record.author()).or_default();
                 *end = end.before(chunk).after(&chunk.bytes);
-                voided.note(*thread, &chunk.stream, next_at - at);
+                voided.note(record.author(), &chunk.stream, next_at - at);
             }
         }
         Ok(Self {
@@ -213,7 +225,12 @@ impl Open {
 }
 
 /// Frames the part of a record that lies past `end`, unless it would leave a gap.
-fn take_new(Record { thread, chunk }: Record, end: &mut Mark, frames: &mut Vec<u8>, start: u64) {
+fn take_new(
+    Record { thread, chunk, task }: Record,
+    end: &mut Mark,
+    frames: &mut Vec<u8>,
+    start: u64,
+) {
     if planted(Bug::SkipOutputDedup) {
         end.offset = chunk.offset;
     }
@@ -226,7 +243,8 @@ fn take_new(Record { thread, chunk }: Record, end: &mut Mark, frames: &mut Vec<u
     }
     for piece in chunk.bytes.get(known as usize..).unwrap_or_default().chunks(PIECE_BYTES) {
         let (stream, bytes) = (chunk.stream.clone(), chunk.bytes.slice_ref(piece));
-        let record = Record { thread, chunk: OutputChunk { offset: end.offset, stream, bytes } };
+        let record =
+            Record { thread, task, chunk: OutputChunk { offset: end.offset, stream, bytes } };
         frames::encode(frames, start, &postcard::to_stdvec(&record).expect("it always serialises"));
         *end = end.after(piece);
     }

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use tidewater_model::{Behaviour, CpuNeed, Digest, Input, Job, JobId, JobSpec, Recovery, TenantId};
+use tidewater_model::{
+    Amount, Array, Behaviour, CpuNeed, Digest, Input, Job, JobId, JobSpec, Recovery, Task, TenantId,
+};
 
 /// The part of a job that does not change while it runs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -16,6 +18,32 @@ pub struct Submission {
     pub submitted_at: f64,
     /// How many nodes there were then.
     pub nodes: u64,
+    pub terms: Terms,
+    /// Its place in the queue.
+    pub serial: u64,
+}
+
+/// What only the controllers need to know of a job.
+#[derive(Clone, Debug, Default)]
+pub struct Terms {
+    pub label: Option<String>,
+    pub array: Option<Array>,
+    pub time_limit: Option<Duration>,
+}
+
+impl Terms {
+    /// About what an array's tasks will take of the catalog.
+    pub fn task_record_bytes(&self) -> u64 {
+        self.array.as_ref().map_or(0, |array| 64 * array.count())
+    }
+}
+
+impl Submission {
+    /// What it takes to start the job, or one of its tasks.
+    pub fn need(&self) -> Amount {
+        let threads = self.job.spec.ranks;
+        Amount { threads, bytes: threads.saturating_mul(self.job.birth_bytes) }
+    }
 }
 
 /// It is flat, so that a new field of [`Job`] or [`JobSpec`] can be added at its end.
@@ -42,12 +70,36 @@ struct StoredSubmission {
     nodes: u64,
     #[serde(default)]
     behaviour: Behaviour,
+    #[serde(default)]
+    task: Option<Task>,
+    #[serde(default)]
+    machine_bytes: Option<u64>,
+    #[serde(default)]
+    label: Option<String>,
+    #[serde(default)]
+    array: Option<Array>,
+    #[serde(default)]
+    time_limit: Option<Duration>,
+    #[serde(default)]
+    serial: u64,
 }
 
 impl From<Submission> for StoredSubmission {
     fn from(submission: Submission) -> Self {
-        let Submission { job, key, tenant_name, submitted_at, nodes } = submission;
-        let Job { id, tenant, spec, seed, cpu, birth_bytes, home_bytes, behaviour } = job;
+        let Submission { job, key, tenant_name, submitted_at, nodes, terms, serial } = submission;
+        let Terms { label, array, time_limit } = terms;
+        let Job {
+            id,
+            tenant,
+            spec,
+            seed,
+            cpu,
+            birth_bytes,
+            home_bytes,
+            behaviour,
+            task,
+            machine_bytes,
+        } = job;
         let JobSpec {
             name,
             program,
@@ -80,6 +132,12 @@ impl From<Submission> for StoredSubmission {
             tenant_name,
             submitted_at,
             nodes,
+            task,
+            machine_bytes,
+            label,
+            array,
+            time_limit,
+            serial,
         }
     }
 }
@@ -101,8 +159,21 @@ impl From<StoredSubmission> for Submission {
         };
         let StoredSubmission { id, tenant, seed, cpu, birth_bytes, home_bytes, behaviour, .. } =
             stored;
-        let job = Job { id, tenant, spec, seed, cpu, birth_bytes, home_bytes, behaviour };
+        let StoredSubmission { task, machine_bytes, label, array, time_limit, serial, .. } = stored;
+        let job = Job {
+            id,
+            tenant,
+            spec,
+            seed,
+            cpu,
+            birth_bytes,
+            home_bytes,
+            behaviour,
+            task,
+            machine_bytes,
+        };
         let StoredSubmission { key, tenant_name, submitted_at, nodes, .. } = stored;
-        Self { job, key, tenant_name, submitted_at, nodes }
+        let terms = Terms { label, array, time_limit };
+        Self { job, key, tenant_name, submitted_at, nodes, terms, serial }
     }
 }

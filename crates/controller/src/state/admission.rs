@@ -1,4 +1,4 @@
-//! Admits a job: checks it against its tenant's quota, and enters its ranks in the directory.
+//! Admits a job: starts it if it fits, and otherwise queues or refuses it.
 //!
 //! Invariant: a job is saved with its client's key, so a request that is sent again, even to another
 //! leader, finds the job that the first one made. Its id is random, so that a key which is used
@@ -7,9 +7,11 @@
 use super::{JobState, State};
 use crate::clock;
 use crate::error::{Error, Result};
-use crate::records::{Key, Submission};
+use crate::records::{Key, Submission, Terms};
 use std::collections::BTreeSet;
-use tidewater_model::{Behaviour, CpuNeed, Job, JobId, JobSpec, TenantId};
+use tidewater_model::units::Size;
+use tidewater_model::{Amount, Behaviour, CpuNeed, Job, JobId, JobSpec, TenantId};
+use tidewater_protocol::directory::Directory;
 use tidewater_protocol::wire::control::Grant;
 use tidewater_worker::program::Footprint;
 
@@ -21,7 +23,14 @@ pub struct Admission {
     pub footprint: Footprint,
     pub seed: [u8; 32],
     pub one_cpu_kind: bool,
+    pub terms: Terms,
+    /// It goes through the queue, and so waits for quota too.
+    pub queues: bool,
+    pub after: Vec<JobId>,
 }
+
+/// A node needs about this part of its memory for itself, and for threads to move through.
+const NODE_OVERHEAD_DIVISOR: u64 = 4;
 
 impl State {
     /// The job that an earlier request with this key made.
@@ -31,39 +40,86 @@ impl State {
 
     pub(super) fn insert_job(&mut self, submission: Submission) {
         let Job { id, tenant, .. } = submission.job;
-        self.job_keys.insert((tenant, submission.key.clone()), id);
+        if submission.job.task.is_none() {
+            self.job_keys.insert((tenant, submission.key.clone()), id);
+        }
         self.jobs.insert(id, JobState::new(submission));
     }
 
-    /// `Unavailable` means that the answer is not known yet.
-    pub fn admit(&mut self, admission: &Admission) -> Result<JobId> {
-        let &Admission { tenant, ref key, ref spec, footprint, seed, one_cpu_kind } = admission;
+    /// `Unavailable` means that the answer is not known yet. A job that has its quota, and lacks only room
+    /// in the cluster, is queued if none is being made for it, or if it `has_waited` for that long enough.
+    pub fn admit(&mut self, admission: &Admission, has_waited: bool) -> Result<JobId> {
+        let &Admission { tenant, ref key, ref after, queues, .. } = admission;
         if let Some(id) = self.submitted(tenant, key) {
             return Ok(id);
         }
-        let (id, cpu) = (job_id(&seed), self.cpu_need(one_cpu_kind)?);
+        let submission = self.submission_for(admission)?;
+        let (id, need) = (submission.job.id, submission.need());
+        let never = self.why_it_never_fits(&submission);
+        let is_queued = if queues {
+            never.map_or(Ok(true), |why| Err(Error::Refused(why)))?
+        } else {
+            let may_wait = never.is_none() && self.ledger.has_quota_for(id, tenant, need);
+            match self.ledger.admit(id, tenant, need.threads, submission.job.birth_bytes, self.now)
+            {
+                Grant::Granted(_) => false,
+                Grant::Refused(_) if may_wait => true,
+                Grant::Later(_) if may_wait && has_waited && self.ledger.have_all_reported() => {
+                    true
+                }
+                Grant::Refused(reason) => return Err(Error::Refused(reason)),
+                Grant::Later(awaited) => {
+                    let why = super::memory::describe(awaited);
+                    return Err(Error::Unavailable(format!("the job {why}")));
+                }
+            }
+        };
+        let (ranks, program) = (need.threads, &submission.job.spec.name);
+        tracing::info!(job = %id, tenant = submission.tenant_name, ranks, program, "job admitted");
+        let submission = Submission { serial: self.next_serial(), ..submission };
+        self.writes.put(Key::Submission(id), &submission);
+        self.insert_job(submission);
+        if is_queued {
+            self.change_history(id, |history| history.is_queued = true);
+            self.depend_on(id, after);
+        } else {
+            self.start_threads(id);
+        }
+        Ok(id)
+    }
+
+    /// Enters the ranks of a job that the ledger has admitted.
+    pub(super) fn start_threads(&mut self, id: JobId) {
+        let job = self.jobs[&id].submission.job.clone();
+        self.directory.add_job(id, job.spec.ranks, job.home_bytes).expect("its ranks were checked");
+        if job.spec.recovery == Some(tidewater_model::Recovery::Job) {
+            self.directory.couple_job(id);
+        }
+        let uptime = self.uptime;
+        self.job_mut(id).unsaved.start(uptime);
+        let quota = self.tenants[&job.tenant].quota();
+        self.planner.tell(move |planner| planner.add_job(&job));
+        self.change_history(id, |history| (history.ceiling, history.is_queued) = (quota, false));
+    }
+
+    pub(super) fn next_serial(&mut self) -> u64 {
+        self.last_ids.serial += 1;
+        self.writes.put(Key::LastIds, &self.last_ids);
+        self.last_ids.serial
+    }
+
+    fn submission_for(&self, admission: &Admission) -> Result<Submission> {
+        let &Admission { tenant, ref spec, footprint, seed, .. } = admission;
+        let (id, cpu) = (job_id(&seed), self.cpu_need(admission.one_cpu_kind)?);
         if self.jobs.contains_key(&id) {
             let why = format!("the job id {id} happens to be taken; submit the job again");
             return Err(Error::Refused(why));
         }
+        let removed = || Error::Refused("the tenant has been removed".into());
+        let quota = self.tenants.get(&tenant).ok_or_else(removed)?.quota();
         let Footprint { birth_bytes, home_bytes, .. } = footprint;
-        match self.ledger.admit(id, tenant, spec.ranks, birth_bytes, self.now) {
-            Grant::Granted(_) => {}
-            Grant::Refused(reason) => return Err(Error::Refused(reason)),
-            Grant::Later(awaited) => {
-                return Err(Error::Unavailable(format!(
-                    "the job {}",
-                    super::memory::describe(awaited)
-                )));
-            }
-        }
-        if let Err(too_many) = self.directory.add_job(id, spec.ranks, home_bytes) {
-            self.ledger.remove_job(id);
-            return Err(Error::Refused(too_many.to_string()));
-        }
-        if spec.recovery == Some(tidewater_model::Recovery::Job) {
-            self.directory.couple_job(id);
-        }
+        Directory::check_ranks(spec.ranks, home_bytes)
+            .map_err(|it| Error::Refused(it.to_string()))?;
         let job = Job {
             id,
             tenant,
@@ -73,19 +129,63 @@ impl State {
             birth_bytes,
             home_bytes,
             behaviour: Behaviour::CURRENT,
+            task: None,
+            machine_bytes: Some(self.machine_bytes(spec, quota).max(birth_bytes)),
         };
-        let admitted = job.clone();
-        self.planner.tell(move |planner| planner.add_job(&admitted));
-        let (key, tenant_name) = (key.clone(), self.tenant_name(tenant));
-        let (ranks, program) = (spec.ranks, &spec.name);
-        tracing::info!(job = %id, tenant = tenant_name, ranks, program, "job admitted");
-        let (submitted_at, nodes) = (clock::unix_s(), self.ledger.nodes());
-        let submission = Submission { job, key, tenant_name, submitted_at, nodes };
-        self.writes.put(Key::Submission(id), &submission);
-        self.insert_job(submission);
-        let quota = self.tenants[&tenant].quota();
-        self.change_history(id, |history| history.ceiling = quota);
-        Ok(id)
+        Ok(Submission {
+            job,
+            key: admission.key.clone(),
+            tenant_name: self.tenant_name(tenant),
+            submitted_at: clock::unix_s(),
+            nodes: self.ledger.nodes(),
+            terms: admission.terms.clone(),
+            serial: 0,
+        })
+    }
+
+    /// The memory that all ranks could have at once if the job were alone. A user who sets a cap knows
+    /// better how many will reach it.
+    fn machine_bytes(&self, spec: &JobSpec, quota: Amount) -> u64 {
+        let capacity = self.ledger.capacity();
+        let ranks = if spec.memory_cap_bytes.is_some() { 1 } else { spec.ranks };
+        let of_a_node = capacity.largest_node_bytes / ranks.div_ceil(capacity.nodes.max(1));
+        let bytes = of_a_node.min((capacity.usable_bytes + capacity.absent_bytes) / ranks);
+        let cap = spec.memory_cap_bytes.unwrap_or(u64::MAX);
+        (bytes - bytes / NODE_OVERHEAD_DIVISOR).min(quota.bytes / ranks).min(cap)
+    }
+
+    /// Why the job could not start even if it were alone.
+    pub(super) fn why_it_never_fits(&self, submission: &Submission) -> Option<String> {
+        let (need, name) = (submission.need(), &submission.tenant_name);
+        let (quota, capacity) =
+            (self.tenants[&submission.job.tenant].quota(), self.ledger.capacity());
+        let (bytes, raise) =
+            (Size(need.bytes), format!("raise it with `tidewater tenant set {name}"));
+        Some(if need.threads > quota.threads {
+            format!(
+                "the job needs {} threads, and tenant {name}'s whole quota is {}; lower -n, or {raise} --max-threads N`",
+                need.threads, quota.threads
+            )
+        } else if need.bytes > quota.bytes {
+            format!(
+                "the job needs {bytes} to start, and tenant {name}'s whole quota is {}; ask for less, or \
+                 {raise} --max-memory SIZE`",
+                Size(quota.bytes)
+            )
+        } else if submission.job.birth_bytes > capacity.largest_node_bytes {
+            format!(
+                "each thread needs {} to start, and the largest node has {}; ask for less, or add a larger node",
+                Size(submission.job.birth_bytes),
+                Size(capacity.largest_node_bytes)
+            )
+        } else if need.bytes > capacity.expected_pool_bytes() {
+            format!(
+                "the job needs {bytes} to start, and the whole cluster has room for {}; ask for less, or add nodes",
+                Size(capacity.expected_pool_bytes())
+            )
+        } else {
+            return None;
+        })
     }
 
     /// The need that the most CPUs meet. Masking has a price, so an exact kind wins a tie.
@@ -107,7 +207,7 @@ impl State {
     }
 }
 
-fn job_id(seed: &[u8; 32]) -> JobId {
+pub(super) fn job_id(seed: &[u8; 32]) -> JobId {
     let hash = blake3::hash(seed);
     JobId(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes")) >> 16)
 }

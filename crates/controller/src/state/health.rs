@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::api::PartHealth;
 use tidewater_model::{NodeId, ThreadKey};
 use tidewater_protocol::directory::Outcome;
+use tidewater_protocol::ending::Event;
 use tidewater_protocol::entry::{Entry, Holder};
 
 /// A sentence names this many things, and counts the rest.
@@ -147,7 +148,7 @@ impl State {
         let running = self.jobs.iter().filter(|(_, job)| job.history.end.is_none());
         let broken = running.filter(|(_, job)| self.has_lost_output(job));
         for job in Vec::from_iter(broken.map(|(id, _)| *id)) {
-            self.directory.end_job(job, Outcome::Broken(OUTPUT_LOST.into()));
+            self.step_ending(job, &Event::Discard(Outcome::Broken(OUTPUT_LOST.into())));
         }
     }
 

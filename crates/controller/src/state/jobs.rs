@@ -1,13 +1,16 @@
 //! A job once it is admitted: finding it, counting its threads, its end, and being forgotten.
 
+use super::accounts::Unsaved;
+use super::arrays::Tasks;
+use super::job_views::shown_args;
 use super::{Scope, State};
 use crate::clock;
 use crate::error::{Error, Result};
-use crate::records::{History, Key, Submission};
+use crate::records::{Account, History, Key, Submission};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::units::Size;
-use tidewater_model::{Amount, JobId, ThreadId};
+use tidewater_model::{Amount, JobId, JobRef, ThreadId};
 use tidewater_protocol::directory::{Outcome, Tally};
 use tidewater_protocol::ledger::Entries;
 use tokio::sync::watch;
@@ -21,6 +24,10 @@ pub(super) const KEPT_FOR: Duration = Duration::from_secs(14 * 24 * 3600);
 pub(super) struct JobState {
     pub submission: Submission,
     pub history: History,
+    pub account: Account,
+    pub unsaved: Unsaved,
+    /// Set if it is an array.
+    pub tasks: Option<Box<Tasks>>,
     /// The size of the submission's arguments, environment and list of inputs.
     pub description_bytes: u64,
     /// Why the planner last had no node for its threads.
@@ -40,6 +47,9 @@ impl JobState {
         let (history, unplaceable, output_trouble, unconfirmed_bytes, bell) = Default::default();
         let description_bytes = submission.job.spec.description_bytes();
         Self {
+            account: Account::default(),
+            unsaved: Unsaved::default(),
+            tasks: submission.terms.array.clone().map(|array| Tasks::new(array).into()),
             submission,
             history,
             description_bytes,
@@ -51,20 +61,62 @@ impl JobState {
         }
     }
 
+    /// Whether it has ended, or how it will is settled.
+    pub fn is_stopped(&self) -> bool {
+        self.history.stopping.is_some() || self.history.end.is_some()
+    }
+
+    /// How many of its tasks could start if there were room. A plain job counts as one.
+    pub fn startable(&self) -> u64 {
+        let History { is_queued, is_suspended, ref after, .. } = self.history;
+        let is_ready = is_queued && !is_suspended && after.is_empty() && !self.is_stopped();
+        u64::from(is_ready) * self.tasks.as_ref().map_or(1, |tasks| tasks.startable())
+    }
+
+    pub fn output_bytes(&self) -> u64 {
+        self.history.output.iter().map(|segment| segment.len).sum()
+    }
+
     pub fn ring(&self) {
         self.bell.send_replace(());
     }
 }
 
 impl State {
-    /// The one job in `scope` whose id starts with `prefix`.
-    pub fn find_job(&self, scope: Scope, prefix: &str) -> Result<JobId> {
+    /// The job or task in `scope` that `text` names: a prefix of an id, and for a task `_` and its index.
+    pub fn find(&self, scope: Scope, text: &str) -> Result<JobRef> {
+        let Some((prefix, index)) = text.split_once('_') else {
+            return Ok(self.jobs[&self.find_job(scope, text)?].submission.job.reference());
+        };
+        let job = self.find_job(scope, prefix)?;
+        let array = self.jobs[&job].submission.terms.array.as_ref();
+        let task =
+            index.parse().ok().filter(|&it| array.is_some_and(|all| all.position(it).is_some()));
+        task.map(|_| JobRef { job, task }).ok_or_else(|| {
+            Error::NotFound(format!("job {job} has no task {index}; see `tidewater jobs {job}`"))
+        })
+    }
+
+    /// The one job that has the threads of this job or task.
+    pub fn find_runner(&self, target: JobRef) -> Result<JobId> {
+        let job = target.job;
+        self.runner(target).filter(|id| self.jobs[id].tasks.is_none()).ok_or_else(|| {
+            Error::Refused(format!(
+                "name one running task of the array, as in {job}_7; `tidewater jobs {job} --state running` lists them"
+            ))
+        })
+    }
+
+    /// A task's own id, which nodes' logs show, must be given in full.
+    fn find_job(&self, scope: Scope, prefix: &str) -> Result<JobId> {
         let unknown =
             || Error::NotFound(format!("there is no job {prefix}; `tidewater jobs` lists them"));
         let digits = prefix.parse::<JobId>().ok().filter(|_| prefix.len() <= 12);
         let (digits, open_bits) = (digits.ok_or_else(unknown)?.0, 4 * (12 - prefix.len()));
         let jobs = self.jobs.range(JobId(digits << open_bits)..JobId((digits + 1) << open_bits));
-        let mut jobs = jobs.filter(|(_, job)| scope.covers(job.submission.job.tenant));
+        let mut jobs = jobs.filter(|(_, JobState { submission: Submission { job, .. }, .. })| {
+            scope.covers(job.tenant) && (job.task.is_none() || open_bits == 0)
+        });
         match (jobs.next(), jobs.next()) {
             (Some((&id, _)), None) => Ok(id),
             (Some((one, _)), Some((other, _))) => Err(Error::Invalid(format!(
@@ -136,27 +188,38 @@ impl State {
     pub(super) fn free_job(&mut self, id: JobId) {
         self.stopping.remove(id);
         self.ledger.remove_job(id);
+        self.note_room(self.jobs[&id].submission.job.tenant);
         self.planner.tell(move |planner| planner.remove_job(id));
         self.plan_soon();
     }
 
     pub(super) fn record_end(&mut self, id: JobId, outcome: Outcome) {
-        tracing::info!(job = %id, ?outcome, "job ended");
         self.held_successes.remove(&id);
         self.jobs[&id].ring();
-        self.drop_description(id);
+        if self.jobs[&id].submission.job.task.is_some() {
+            self.ended_tasks.push(id);
+        } else {
+            tracing::info!(job = %id, ?outcome, "job ended");
+            self.drop_description(id);
+            self.dependencies.ended.push(id);
+        }
+        if !self.jobs[&id].history.is_queued {
+            self.close_account(id);
+        }
         let uptime = self.uptime;
         self.change_history(id, |history| {
             (history.end, history.ended_at_uptime) = (Some((outcome, clock::unix_s())), uptime);
         });
+        self.review_readiness(id);
     }
 
-    /// An ended job is on record for weeks, and nothing shows these.
+    /// An ended job is on record for weeks, so it keeps only what is shown.
     fn drop_description(&mut self, id: JobId) {
         let job = self.jobs.get_mut(&id).expect("the job is on record");
-        if std::mem::take(&mut job.description_bytes) > 0 {
+        if job.description_bytes > 0 {
             let spec = &mut job.submission.job.spec;
-            (spec.args, spec.env, spec.inputs) = Default::default();
+            (spec.args, spec.env, spec.inputs) = (shown_args(&spec.args), Vec::new(), Vec::new());
+            job.description_bytes = spec.description_bytes();
             self.writes.put(Key::Submission(id), &job.submission);
         }
     }
@@ -180,15 +243,18 @@ impl State {
             history.end.is_some() && history.ended_at_uptime + kept_for < uptime
         };
         let old = self.jobs.iter().filter(|(_, job)| is_old(job)).map(|(&id, _)| id);
-        Vec::from_iter(old).into_iter().for_each(|id| self.forget_job(id));
+        Vec::from_iter(old).into_iter().for_each(|id| _ = self.forget_job(id));
     }
 
     /// The job must have ended.
-    pub(super) fn forget_job(&mut self, id: JobId) {
-        if let Some(job) = self.jobs.remove(&id) {
-            self.job_keys.remove(&(job.submission.job.tenant, job.submission.key));
-            self.writes.delete(Key::Submission(id));
-            self.writes.delete(Key::History(id));
-        }
+    pub(super) fn forget_job(&mut self, id: JobId) -> JobState {
+        let job = self.jobs.remove(&id).expect("the job is on record");
+        self.job_keys.remove(&(job.submission.job.tenant, job.submission.key.clone()));
+        let pages =
+            job.tasks.iter().flat_map(|tasks| tasks.pages.keys()).map(|&page| Key::Tasks(id, page));
+        pages
+            .chain([Key::Submission(id), Key::History(id), Key::Account(id)])
+            .for_each(|key| self.writes.delete(key));
+        job
     }
 }

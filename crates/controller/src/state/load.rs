@@ -6,7 +6,7 @@ use super::removal::Tombstone;
 use super::rounds::Route;
 use super::{FIRST_UPTIME_SAVE, HOUSEKEEPING_EVERY, Node, Settings, State};
 use crate::lease_table::LeaseTable;
-use crate::records::{FORMAT, Key, LastIds, Membership, OLDEST_FORMAT, find};
+use crate::records::{FORMAT, History, Key, LastIds, Membership, OLDEST_FORMAT, find};
 use anyhow::{Context, ensure};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -44,7 +44,10 @@ impl State {
         for (&key, value) in &records {
             state.take_back(key, value, &mut entries).with_context(|| format!("in {key:?}"))?;
         }
-        for (&id, job) in state.jobs.iter().filter(|(_, job)| job.history.end.is_none()) {
+        state.rejoin_tasks().context("a task has no array")?;
+        state.refill_queue();
+        let has_threads = |history: &History| history.end.is_none() && !history.is_queued;
+        for (&id, job) in state.jobs.iter().filter(|(_, job)| has_threads(&job.history)) {
             let (spec, recoveries) = (&job.submission.job, job.history.recoveries);
             let entries = entries.remove(&id).unwrap_or_default();
             state.directory.load_job(id, spec.home_bytes, recoveries, entries)?;
@@ -116,6 +119,17 @@ impl State {
                     job.history.progress = 0;
                 }
             }
+            Key::Account(id) => {
+                self.jobs.get_mut(&id).context("the job was never submitted")?.account =
+                    decode(value)?;
+            }
+            Key::Tasks(id, page) => {
+                let tasks = self.jobs.get_mut(&id).and_then(|job| job.tasks.as_mut());
+                tasks.context("the array was never submitted")?.load_page(page, decode(value)?);
+            }
+            Key::Usage(tenant, at) => {
+                self.accounts.usage.entry(tenant).or_default().load(at, decode(value)?)
+            }
             Key::Upload(owner, digest) => self.uploads.insert(owner, digest, decode(value)?),
             Key::LeaseBound(id) => self.ledger.inherit_bound(id, decode(value)?),
             Key::Tombstone(id) => _ = self.tombstones.insert(id, Tombstone::new(decode(value)?)),
@@ -165,6 +179,10 @@ impl State {
             repairs: Default::default(),
             job_keys: Default::default(),
             tombstones: Default::default(),
+            queue: Default::default(),
+            dependencies: Default::default(),
+            ended_tasks: Vec::new(),
+            accounts: Default::default(),
             gauges: Default::default(),
             gather_until: now,
             newly_waiting: Default::default(),

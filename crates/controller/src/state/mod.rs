@@ -7,14 +7,18 @@
 //! A heartbeat's reply does not wait for the catalog, so it reads only from `published`.
 
 mod absent;
+mod accounts;
 mod admission;
+mod arrays;
 mod backlog;
 mod clocks;
+mod dependencies;
 mod disks;
 mod drains;
 mod gauges;
 mod health;
 mod held_successes;
+mod job_views;
 mod jobs;
 mod lags;
 mod load;
@@ -24,6 +28,7 @@ mod moves;
 mod placement;
 mod planning;
 mod published;
+mod queue;
 mod removal;
 mod repairs;
 mod rounds;
@@ -36,6 +41,7 @@ mod storage;
 mod tenants;
 mod unreachable;
 mod uploads;
+mod usage;
 mod views;
 
 pub use admission::Admission;
@@ -121,6 +127,11 @@ pub struct State {
     jobs: BTreeMap<JobId, JobState>,
     /// Each of `jobs`, by the key that its client gave it.
     job_keys: BTreeMap<(TenantId, String), JobId>,
+    queue: queue::Queue,
+    dependencies: dependencies::Dependencies,
+    /// Tasks that this decision has ended, which have yet to be folded into their arrays.
+    ended_tasks: Vec<JobId>,
+    accounts: accounts::Accounts,
     /// By the id of a removed segment of output.
     tombstones: BTreeMap<u64, removal::Tombstone>,
     uploads: uploads::Uploads,
@@ -177,6 +188,7 @@ impl State {
         self.save_disk_histories();
         self.age_uploads();
         self.end_stalled_stops();
+        self.meter_jobs();
         self.check_stalls();
         self.check_setbacks();
         self.share_memory();
@@ -211,9 +223,12 @@ impl State {
     /// Follows through on a decision: places what needs a node, and notes whom to poke.
     pub fn settle(&mut self) {
         self.absorb_directory();
+        self.run_queue();
         self.place_waiting_threads();
         self.absorb_directory();
         self.release_successes();
+        self.fold_ended_tasks();
+        self.release_dependents();
         for (tenant, bound) in self.ledger.take_changed_bounds() {
             self.writes.put(Key::LeaseBound(tenant), &bound);
         }

@@ -10,7 +10,7 @@ use crate::error::{Error, Result};
 use crate::records::Key;
 use std::collections::BTreeSet;
 use std::time::Duration;
-use tidewater_model::JobId;
+use tidewater_model::JobRef;
 
 /// The rest wait for the next sweep.
 const MOST_DELETIONS_AT_ONCE: usize = 10_000;
@@ -28,7 +28,12 @@ impl Tombstone {
 }
 
 impl State {
-    pub fn remove_job(&mut self, id: JobId) -> Result<()> {
+    pub fn remove_job(&mut self, JobRef { job: id, task }: JobRef) -> Result<()> {
+        if task.is_some() {
+            return Err(Error::Refused(format!(
+                "an array's tasks are removed together, with `tidewater rm {id}`"
+            )));
+        }
         let (segments, has_ended) = self.output(id);
         if !has_ended {
             return Err(Error::Refused(format!(

@@ -121,6 +121,7 @@ impl State {
             let may_end = |(other, state): (&JobId, &super::JobState)| {
                 state.submission.job.tenant == tenant
                     && state.history.end.is_none()
+                    && !state.history.is_queued
                     && !hopeless.contains_key(other)
             };
             (is_past && !self.jobs.iter().any(may_end)).then_some((job, submission, quota_bytes))

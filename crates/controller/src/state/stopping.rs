@@ -6,7 +6,7 @@
 use super::{Node, State};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tidewater_model::{JobId, NodeId};
+use tidewater_model::{JobId, JobRef, NodeId};
 use tidewater_protocol::directory::Outcome;
 use tidewater_protocol::ending::{Action, Ending, Event, Phase};
 
@@ -53,7 +53,13 @@ impl Stops {
 impl State {
     /// With `force`, the job ends at once, without what its threads still hold. A job that is
     /// ending already is hurried only by a request with a new key, since any other may be a repeat.
-    pub fn cancel(&mut self, job: JobId, force: bool, key: Option<u64>) {
+    pub fn cancel(&mut self, target: JobRef, force: bool, key: Option<u64>) {
+        let Some(job) = self.runner(target) else {
+            return target
+                .task
+                .into_iter()
+                .for_each(|index| self.cancel_queued_task(target.job, index));
+        };
         let history = self.jobs.get(&job).map(|it| &it.history).filter(|it| it.end.is_none());
         let Some(history) = history else { return };
         if force {
@@ -74,6 +80,9 @@ impl State {
 
     /// The directory takes the steps of a job that has threads.
     pub(super) fn step_ending(&mut self, job: JobId, event: &Event) {
+        if self.jobs[&job].history.is_queued {
+            return self.stop_queued(job, event);
+        }
         self.directory.step_ending(job, event);
         self.absorb_directory();
         if let Some(Action::RecordEnd(outcome)) = self.ending(job).step(event) {

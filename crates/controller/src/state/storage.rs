@@ -9,9 +9,11 @@ use super::State;
 use crate::error::{Error, Result};
 use crate::store::{Item, Segment};
 use std::collections::BTreeSet;
+use std::ops::Range;
 use tidewater_model::units::Size;
-use tidewater_model::{Digest, JobId, TenantId};
+use tidewater_model::{Digest, JobId, JobRef, TenantId};
 use tidewater_protocol::directory::Outcome;
+use tidewater_protocol::ending::Event;
 
 /// The catalog is small, and every leader holds all of it in memory. So each tenant has this much of
 /// it, whatever its limit on the disks.
@@ -29,13 +31,34 @@ impl State {
         history.map_or((Vec::new(), true), |kept| (kept.output.clone(), kept.end.is_some()))
     }
 
+    /// The part of a job's output in which a task's records lie, and whether the task has ended.
+    /// For the whole job it is all.
+    pub fn output_span(&self, target: JobRef) -> (Range<u64>, bool) {
+        let job = &self.jobs[&target.job];
+        let end = target.task.and_then(|index| job.tasks.as_ref()?.end_of(index));
+        let start = self
+            .runner(target)
+            .map(|id| self.jobs[&id].history.start.map_or(0, |it| it.output_offset));
+        match end {
+            Some(end) => (end.output.0..end.output.1, true),
+            None => {
+                (start.unwrap_or(job.output_bytes())..job.output_bytes(), job.history.end.is_some())
+            }
+        }
+    }
+
     /// Confirms a segment up to its length, unless the job has ended: its output is then final.
-    pub fn extend_output(&mut self, id: JobId, segment: Segment) -> Result<()> {
+    pub fn extend_output(
+        &mut self,
+        id: JobId,
+        segment: Segment,
+        writers: &BTreeSet<JobId>,
+    ) -> Result<()> {
         let job = self.jobs.get_mut(&id).filter(|job| job.history.end.is_none());
         let job = job.ok_or_else(|| Error::Refused(format!("job {id} has ended")))?;
         job.ring();
         job.unconfirmed_bytes = 0;
-        self.stopping.note_output(id);
+        writers.iter().for_each(|&writer| self.stopping.note_output(writer));
         self.change_history(id, |history| {
             history.output.pop_if(|last| last.id == segment.id);
             history.output.push(segment);
@@ -66,7 +89,10 @@ impl State {
 
     /// The programs and inputs of running jobs, each with the job's tenant.
     pub(super) fn blobs_in_use(&self) -> impl Iterator<Item = (Digest, TenantId)> {
-        let running = self.jobs.values().filter(|job| job.history.end.is_none());
+        let running = self
+            .jobs
+            .values()
+            .filter(|job| job.history.end.is_none() && job.submission.job.task.is_none());
         running.map(|job| &job.submission.job).flat_map(|job| {
             let inputs = job.spec.inputs.iter().map(|input| input.digest);
             inputs.chain([job.spec.program]).map(|digest| (digest, job.tenant))
@@ -88,8 +114,7 @@ impl State {
             self.job_mut(job).unconfirmed_bytes = bytes;
             return Ok(());
         };
-        self.directory.end_job(job, Outcome::Broken(why.to_string()));
-        self.absorb_directory();
+        self.step_ending(job, &Event::Discard(Outcome::Broken(why.to_string())));
         Err(why)
     }
 
@@ -100,7 +125,7 @@ impl State {
         let excused = voided.min(self.storage_limit(tenant).unwrap_or(u64::MAX));
         let output = theirs.map(|job| {
             let reserved = if job.history.end.is_none() { job.unconfirmed_bytes } else { 0 };
-            reserved + job.history.output.iter().map(|segment| segment.len).sum::<u64>()
+            reserved + job.output_bytes()
         });
         output.fold(self.uploads.bytes_of(tenant), u64::saturating_add).saturating_sub(excused)
     }
@@ -152,9 +177,15 @@ impl State {
     }
 
     fn record_bytes(&self, counts: impl Fn(TenantId) -> bool) -> u64 {
-        let jobs = self.jobs.values().filter(|job| counts(job.submission.job.tenant));
+        let jobs = self
+            .jobs
+            .values()
+            .filter(|job| counts(job.submission.job.tenant) && job.submission.job.task.is_none());
         let tenants = self.tenants.keys().filter(|&&tenant| counts(tenant));
-        jobs.map(|job| RECORD_BYTES + job.description_bytes).sum::<u64>()
+        jobs.map(|job| {
+            RECORD_BYTES + job.description_bytes + job.submission.terms.task_record_bytes()
+        })
+        .sum::<u64>()
             + RECORD_BYTES * tenants.map(|&tenant| self.uploads.count_of(tenant)).sum::<u64>()
     }
 }

@@ -81,7 +81,7 @@ impl State {
         let id = self.tenant_named(name)?;
         let tenant = changed(self.tenants[&id].clone(), change)?;
         let theirs = self.jobs.iter().filter(|(_, job)| job.submission.job.tenant == id);
-        let running = theirs.filter(|(_, job)| job.history.end.is_none());
+        let running = theirs.filter(|(_, job)| job.history.end.is_none() && !job.history.is_queued);
         for job in Vec::from_iter(running.map(|(id, _)| *id)) {
             // Subtraction stops at zero, so this only ever raises it.
             self.change_history(job, |history| history.ceiling += tenant.quota() - history.ceiling);
@@ -92,7 +92,9 @@ impl State {
     pub fn remove_tenant(&mut self, name: &str) -> Result<()> {
         let id = self.tenant_named(name)?;
         let theirs = self.jobs.values().filter(|job| job.submission.job.tenant == id);
-        let running = theirs.filter(|job| job.history.end.is_none()).count();
+        let running = theirs
+            .filter(|job| job.history.end.is_none() && job.submission.job.task.is_none())
+            .count();
         if running > 0 {
             return Err(Error::Refused(format!(
                 "tenant {name} still has {running} jobs; wait for them, or `tidewater cancel` them"
@@ -101,6 +103,7 @@ impl State {
         self.tenants.remove(&id);
         self.tokens.retain(|_, tenant| *tenant != id);
         self.ledger.remove_tenant(id);
+        self.forget_usage(id);
         self.planner.tell(move |planner| planner.remove_tenant(id));
         self.writes.delete(Key::Tenant(id));
         self.writes.delete(Key::LeaseBound(id));

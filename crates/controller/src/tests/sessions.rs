@@ -13,10 +13,14 @@ fn a_new_leader_has_all_that_the_last_one_confirmed() {
     rig.sync(first, vec![(key, BORN, grow.clone()), (key, BORN, Op::Intend { to: second })]);
     let moved = rig.sync(second, vec![(key, BORN, Op::Commit)]);
     rig.client.drain("first", Duration::ZERO).unwrap();
-    let before = (rig.client.jobs().unwrap(), rig.client.tenants().unwrap());
+    // These two are sampled as time passes.
+    let unmetered =
+        |job| tidewater_model::api::JobInfo { running_s: 0.0, peak_memory_bytes: 0, ..job };
+    let jobs = |rig: &Rig| Vec::from_iter(rig.client.jobs().unwrap().into_iter().map(unmetered));
+    let before = (jobs(&rig), rig.client.tenants().unwrap());
 
     rig.restart();
-    assert_eq!((rig.client.jobs().unwrap(), rig.client.tenants().unwrap()), before);
+    assert_eq!((jobs(&rig), rig.client.tenants().unwrap()), before);
     assert_eq!(rig.client.nodes().unwrap()[0].state, NodeState::Draining);
     let shown = rig.sync(second, Vec::new());
     assert!(shown.everything);

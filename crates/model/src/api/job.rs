@@ -1,6 +1,6 @@
 //! Jobs and their threads.
 
-use crate::{Digest, JobId};
+use crate::{Digest, JobId, JobRef};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -36,6 +36,26 @@ pub struct Submit {
     /// each other. Any other recovers thread by thread.
     #[serde(default)]
     pub recovery: Option<crate::Recovery>,
+    #[serde(flatten)]
+    pub batch: Batch,
+}
+
+/// When a job starts, how often, and for how long.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct Batch {
+    /// Shown as the job's name, in place of the program's.
+    pub label: Option<String>,
+    /// Wait for room in the tenant's quota, instead of being refused.
+    pub queue: bool,
+    /// Run a task for each of these indices, as in `0-199%20`. It implies `queue`.
+    pub array: Option<String>,
+    /// Start once these jobs have succeeded. It implies `queue`.
+    pub after: Vec<String>,
+    /// Fail the job, or a task, once it has run for this long.
+    pub time_limit_s: Option<f64>,
+    /// Held for each thread from its start.
+    pub reserve_bytes: Option<u64>,
 }
 
 /// An uploaded file that the job reads at the relative path `name`. A name that ends in `/` is a folder, and its file is ignored.
@@ -56,7 +76,19 @@ pub struct JobInfo {
     #[schema(value_type = String)]
     pub id: JobId,
     pub tenant: String,
+    /// Its label, or else its program's name.
     pub name: String,
+    #[serde(default)]
+    pub program: String,
+    /// Past 4 KiB they are cut short, and the last ends in `…`.
+    #[serde(default)]
+    pub args: Vec<String>,
+    /// Set if this is one task of the array `id`.
+    #[serde(default)]
+    pub task: Option<u32>,
+    /// Set if this is an array. Its other figures are then those of all its tasks.
+    #[serde(default)]
+    pub tasks: Option<TaskCounts>,
     pub state: JobState,
     pub ranks: u64,
     /// How it would recover now. For a job that has ended, how it did at first.
@@ -89,13 +121,67 @@ pub struct JobInfo {
     #[serde(default)]
     pub cut_short_threads: u64,
     pub submitted_at: f64,
+    /// When it left the queue.
+    #[serde(default)]
+    pub started_at: Option<f64>,
     pub ended_at: Option<f64>,
+    /// For how long it has had a thread on a node.
+    #[serde(default)]
+    pub running_s: f64,
+    #[serde(default)]
+    pub time_limit_s: Option<f64>,
+    #[serde(default)]
+    pub cpu_seconds: f64,
+    /// The most that its threads were charged at once. For an array, that of its largest task.
+    #[serde(default)]
+    pub peak_memory_bytes: u64,
+}
+
+impl JobInfo {
+    pub fn reference(&self) -> JobRef {
+        JobRef { job: self.id, task: self.task }
+    }
+}
+
+/// How many of an array's tasks are in each state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TaskCounts {
+    pub total: u64,
+    pub queued: u64,
+    pub running: u64,
+    pub succeeded: u64,
+    pub failed: u64,
+    pub cancelled: u64,
+}
+
+/// Some of an array's tasks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TaskPage {
+    pub tasks: Vec<JobInfo>,
+    /// Where to ask from next, unless this page is the last.
+    pub next_offset: Option<u64>,
+}
+
+/// Which jobs or tasks to list. What is left out lets all through.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobFilter {
+    pub state: Option<JobState>,
+    pub tenant: Option<String>,
+    pub name: Option<String>,
+}
+
+impl JobFilter {
+    pub fn matches(&self, job: &JobInfo) -> bool {
+        self.state.is_none_or(|state| state == job.state)
+            && self.tenant.as_ref().is_none_or(|tenant| *tenant == job.tenant)
+            && self.name.as_ref().is_none_or(|name| *name == job.name)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum JobState {
-    /// Admitted, with no thread on a node.
+    /// In the queue, or with no thread on a node.
     Waiting,
     Running,
     Succeeded,
@@ -113,6 +199,9 @@ impl JobState {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ThreadInfo {
+    /// Its task, in an array.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub task: Option<u32>,
     pub id: u64,
     /// `None` for a spawned thread.
     pub rank: Option<u64>,
@@ -161,6 +250,9 @@ pub struct Moved {
 /// A file that a thread wrote.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct OutputFile {
+    /// The task that wrote it, in an array.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub task: Option<u32>,
     pub thread: u64,
     /// A relative path, as the thread gave it. It comes from a tenant, so do not trust it.
     pub name: String,

@@ -6,6 +6,8 @@
 //! page    │ next_offset u64 │ ended u8 │ record │ record │ …
 //! record  │ thread u64 │ stream u8: 1 or 2 │ length u32 │ bytes │
 //! ```
+//!
+//! In an array's log, 128 is added to the stream, and the task's index follows it as a u32.
 
 /// The output that follows some offset.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -19,6 +21,7 @@ pub struct LogPage {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LogRecord {
+    pub task: Option<u32>,
     pub thread: u64,
     pub stream: LogStream,
     pub bytes: Vec<u8>,
@@ -34,6 +37,15 @@ pub enum LogStream {
 #[error("a page of the log is cut short or malformed")]
 pub struct BadLogPage;
 
+impl LogRecord {
+    /// Tells its thread from all others, in an array too. In any other job it is the thread's id.
+    pub fn author(&self) -> u128 {
+        u128::from(self.task.unwrap_or(0)) << 64 | u128::from(self.thread)
+    }
+}
+
+const HAS_TASK: u8 = 128;
+
 impl LogPage {
     pub fn encode(&self) -> Vec<u8> {
         let mut page = self.next_offset.to_le_bytes().to_vec();
@@ -41,7 +53,8 @@ impl LogPage {
         for record in &self.records {
             let length = u32::try_from(record.bytes.len()).expect("a record is under 4 GiB");
             page.extend(record.thread.to_le_bytes());
-            page.push(record.stream as u8);
+            page.push(record.stream as u8 | record.task.map_or(0, |_| HAS_TASK));
+            page.extend(record.task.into_iter().flat_map(u32::to_le_bytes));
             page.extend(length.to_le_bytes());
             page.extend(&record.bytes);
         }
@@ -54,14 +67,19 @@ impl LogPage {
         let mut records = Vec::new();
         while !page.is_empty() {
             let thread = u64::from_le_bytes(take(&mut page)?);
-            let stream = match take(&mut page)? {
-                [1] => LogStream::Stdout,
-                [2] => LogStream::Stderr,
+            let [kind] = take(&mut page)?;
+            let task = (kind & HAS_TASK != 0)
+                .then(|| take(&mut page))
+                .transpose()?
+                .map(u32::from_le_bytes);
+            let stream = match kind & !HAS_TASK {
+                1 => LogStream::Stdout,
+                2 => LogStream::Stderr,
                 _ => return Err(BadLogPage),
             };
             let length = u32::from_le_bytes(take(&mut page)?) as usize;
             let bytes = page.split_off(..length).ok_or(BadLogPage)?.to_vec();
-            records.push(LogRecord { thread, stream, bytes });
+            records.push(LogRecord { task, thread, stream, bytes });
         }
         Ok(Self { next_offset, ended, records })
     }
@@ -79,7 +97,12 @@ mod tests {
 
     #[test]
     fn any_bytes_survive_and_a_cut_record_is_noticed() {
-        let record = LogRecord { thread: 3, stream: LogStream::Stderr, bytes: vec![0, 255, 10] };
+        let record = LogRecord {
+            task: Some(7),
+            thread: 3,
+            stream: LogStream::Stderr,
+            bytes: vec![0, 255, 10],
+        };
         let page = LogPage { next_offset: 77, ended: true, records: vec![record] };
         let bytes = page.encode();
         assert_eq!(LogPage::decode(&bytes).unwrap(), page);

@@ -19,17 +19,21 @@ pub use cluster::{
 };
 pub use health::{Health, PartHealth};
 pub use job::{
-    InputRef, JobInfo, JobState, Move, Moved, OutputFile, Submit, ThreadInfo, ThreadPhase,
+    Batch, InputRef, JobFilter, JobInfo, JobState, Move, Moved, OutputFile, Submit, TaskCounts,
+    TaskPage, ThreadInfo, ThreadPhase,
 };
 pub use log::{BadLogPage, LogPage, LogRecord, LogStream};
 pub use overview::{Moving, NodeGlance, Overview, Presence, ShareNow, ShareSample};
-pub use tenant::{TenantChange, TenantInfo, Token};
+pub use tenant::{TenantChange, TenantInfo, Token, UsageInfo};
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 /// The exit status that stands for Tidewater's own refusal or failure.
 pub const STATUS_TIDEWATER_FAILED: u8 = 125;
+
+/// The exit status of a job that has passed its time limit, as `timeout` gives.
+pub const STATUS_TIMED_OUT: u8 = 124;
 
 /// The exit status of a cancelled job, as if it had been interrupted.
 pub const STATUS_CANCELLED: u8 = 130;

@@ -49,3 +49,14 @@ impl TenantChange {
 pub struct Token {
     pub token: String,
 }
+
+/// What a tenant's jobs have used in some period.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct UsageInfo {
+    pub tenant: String,
+    pub cpu_seconds: f64,
+    /// What their threads were charged while they were in memory.
+    pub memory_gib_seconds: f64,
+    /// How many ran in it. Each task of an array counts.
+    pub jobs: u64,
+}

@@ -2,6 +2,7 @@
 
 use crate::hosting::jobs::Hosted;
 use crate::hosting::resident::Resident;
+use crate::hosting::totals::Totals;
 use crate::hosting::workers::Running;
 use crate::session::Session;
 use std::collections::BTreeMap;
@@ -25,8 +26,13 @@ impl Session {
         let mut also_jobs = self.node.chains.jobs();
         also_jobs.extend(self.locations.jobs());
         also_jobs.retain(|&job| !self.jobs.contains_key(&job) && !self.node.is_set_aside(job));
-        let left = self.past_progress.iter().filter(|(job, _)| !self.jobs.contains_key(job));
-        let left = left.map(|(&job, &progress)| JobLoad { job, progress, ..JobLoad::default() });
+        let left = self.past_totals.iter().filter(|(job, _)| !self.jobs.contains_key(job));
+        let left = left.map(|(&job, &Totals { progress, spent })| JobLoad {
+            job,
+            progress,
+            spent,
+            ..JobLoad::default()
+        });
         let (mut loads, exposed): (Vec<_>, Vec<_>) =
             self.jobs.values().map(|hosted| self.load_of(hosted)).unzip();
         let memory_wanted_bytes = self.shortage_bytes(&mut loads);
@@ -78,13 +84,14 @@ impl Session {
     /// Also counts the threads that are exposed, so that a heartbeat looks at each thread once.
     fn load_of(&self, hosted: &Hosted) -> (JobLoad, u64) {
         let job = hosted.job.id;
-        let progress = hosted.worker.as_ref().map_or(0, |worker| worker.process.load().progress);
+        let Totals { progress, spent } = self.totals(job);
         let mut load = JobLoad {
             job,
             runnable: self.cpu.governor.runnable(job),
             turned_ago: self.cpu.turned_ago(job),
             activity: hosted.worker.as_ref().map(|it| it.meter.activity()).unwrap_or_default(),
-            progress: progress.saturating_add(self.past_progress.get(&job).copied().unwrap_or(0)),
+            progress,
+            spent,
             most_threads: hosted.worker.as_ref().and_then(Running::most_threads),
             has_refused: hosted.worker.as_ref().is_some_and(Running::has_refused),
             is_refused_mail_room: hosted

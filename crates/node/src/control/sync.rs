@@ -102,6 +102,7 @@ impl Session {
             seat: self.seat,
             sequence: self.sync.sequence,
             everything: self.sync.missed_reply,
+            spent: self.spent_by(self.sync.ops.iter().map(|(key, ..)| key.job)),
             ops: self.sync.take_ops(),
             reservations: self.reservations(),
             wants,

@@ -30,7 +30,9 @@ pub struct Hosted {
     /// What its threads here are charged, and the most that its tenant's quota could allow.
     pub charged_bytes: u64,
     pub most_bytes: u64,
-    /// A controller has said what that is.
+    /// The most that they have been charged.
+    pub peak_bytes: u64,
+    /// A controller has said what the quota could allow.
     pub is_advised: bool,
     /// Set while its threads are unable to leave this draining node.
     pub shut_out: Option<crate::memory::shut_out::ShutOut>,
@@ -98,6 +100,7 @@ impl Session {
                 recoveries: Recoveries::default(),
                 weight: 1.0,
                 charged_bytes: 0,
+                peak_bytes: 0,
                 most_bytes: u64::MAX,
                 is_advised: false,
                 shut_out: None,
@@ -164,7 +167,7 @@ impl Session {
         // The heartbeat that brought the news may be older than the job's last progress. The next one
         // has all of it, and brings the news again.
         if self.has_ended(job) {
-            self.past_progress.remove(&job);
+            self.past_totals.remove(&job);
         } else {
             self.ended_jobs.truncate(ENDED_JOBS_KEPT);
             self.ended_jobs.push_front(job);

@@ -14,6 +14,7 @@ pub mod jobs;
 pub mod loans;
 pub mod resident;
 pub mod stop;
+pub mod totals;
 pub mod unfit;
 pub mod wishes;
 pub mod workers;

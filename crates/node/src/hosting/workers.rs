@@ -165,8 +165,7 @@ impl Session {
         let Some(hosted) = self.jobs.get_mut(&job) else { return };
         if let Some(worker) = hosted.worker.take() {
             self.cpu.on_worker_ended(hosted.job.tenant, &worker.process);
-            let past = self.past_progress.entry(job).or_default();
-            *past = past.saturating_add(worker.process.load().progress);
+            self.past_totals.entry(job).or_default().add(&worker.process, hosted.peak_bytes);
             self.urge_heartbeat.notify_one();
             let dropping_bytes: u64 = worker.dropping.values().map(|it| it.charge_bytes).sum();
             self.overhead.dropping_bytes -= dropping_bytes;

@@ -110,6 +110,7 @@ impl Session {
         self.quota.charged_bytes = self.quota.charged_bytes - old + bytes;
         let hosted = self.hosted(key.job);
         hosted.charged_bytes = hosted.charged_bytes - old + bytes;
+        hosted.peak_bytes = hosted.peak_bytes.max(hosted.charged_bytes);
     }
 
     /// Whether the node has `bytes` more for the thread. If not, it asks for room to be made and

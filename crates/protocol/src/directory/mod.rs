@@ -120,6 +120,8 @@ pub enum Outcome {
     /// Tidewater could not go on with it.
     Broken(String),
     Cancelled,
+    /// It has failed as a whole, as by passing its time limit.
+    Failed(Exit),
 }
 
 /// What must be saved, all or nothing.
@@ -153,17 +155,19 @@ impl Directory {
     /// The epoch at which a thread first has an owner.
     pub const BIRTH_EPOCH: Epoch = Epoch(2);
 
+    pub fn check_ranks(ranks: u64, home_bytes: u64) -> Result<(), TooManyRanks> {
+        let most = SPACE_BYTES / home_bytes;
+        if ranks > most { Err(TooManyRanks { ranks, most }) } else { Ok(()) }
+    }
+
     /// Gives each rank an entry with a home and no owner. `home_bytes` must be a class.
     pub fn add_job(&mut self, job: JobId, ranks: u64, home_bytes: u64) -> Result<(), TooManyRanks> {
-        let most = SPACE_BYTES / home_bytes;
-        if ranks > most {
-            return Err(TooManyRanks { ranks, most });
-        }
+        Self::check_ranks(ranks, home_bytes)?;
         let known = self.jobs.insert(job, Threads { home_bytes, ..Threads::default() });
         assert!(known.is_none(), "job {job} was added twice");
         for rank in 0..ranks {
             let born = self.give_birth(ThreadKey { job, thread: ThreadId(rank) }, None, ranks);
-            assert!(born, "an empty space holds {most} homes");
+            assert!(born, "an empty space holds {ranks} homes");
         }
         Ok(())
     }
@@ -276,6 +280,11 @@ impl Directory {
     pub fn entries(&self, job: JobId) -> impl Iterator<Item = (ThreadId, &Entry)> {
         let entries = self.jobs.get(&job).into_iter().flat_map(|threads| &threads.entries);
         entries.map(|(&thread, entry)| (thread, entry))
+    }
+
+    /// The jobs that are running.
+    pub fn jobs(&self) -> impl ExactSizeIterator<Item = (JobId, &Tally)> {
+        self.jobs.iter().map(|(&job, threads)| (job, &threads.tally))
     }
 
     /// `None` unless the job is running.

@@ -273,6 +273,16 @@ impl Ledger {
         grant
     }
 
+    /// Whether a job's tenant has the quota to start it now.
+    pub fn has_quota_for(&self, job: JobId, tenant: TenantId, need: Amount) -> bool {
+        need.fits_in(self.left(tenant))
+            && self.lack_of_workers(tenant, Asker::Submission(job), need.threads).is_none()
+    }
+
+    pub fn capacity(&self) -> Capacity {
+        self.capacity
+    }
+
     /// The [debts](Class::MailDebt) that these jobs have in all other sessions.
     pub fn mail_debts_elsewhere(
         &self,
@@ -350,6 +360,13 @@ impl Ledger {
 
 fn grantable_bytes(cluster_bytes: u64) -> u64 {
     cluster_bytes - cluster_bytes / HEADROOM_DIVISOR
+}
+
+impl Capacity {
+    /// What can be granted once the nodes that went down lately are back.
+    pub fn expected_pool_bytes(self) -> u64 {
+        grantable_bytes(self.usable_bytes + self.absent_bytes)
+    }
 }
 
 impl Entries {

@@ -41,6 +41,12 @@ impl Ledger {
         reclaimed
     }
 
+    /// Has nodes return the tenant's spare quota, and say what they hold now.
+    pub fn recall(&mut self, tenant: TenantId) {
+        self.recalls.request(Some(tenant));
+        self.recalls.start(&self.table);
+    }
+
     pub fn have_all_reported(&self) -> bool {
         self.unreported.is_empty()
     }

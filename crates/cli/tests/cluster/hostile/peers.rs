@@ -71,6 +71,8 @@ impl Thief {
             birth_bytes: 1,
             home_bytes: 1,
             behaviour: Behaviour::CURRENT,
+            task: None,
+            machine_bytes: None,
         };
         let flow = Flow { tenant, weight: 1.0, class: Class::Move };
         let (mut writer, reader) =

@@ -13,7 +13,7 @@ use crate::clock;
 use crate::error::{Error, Result};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tidewater_model::{JobId, NodeId, ThreadId, ThreadKey};
+use tidewater_model::{JobId, JobRef, NodeId, ThreadId, ThreadKey};
 use tidewater_protocol::ending::Phase;
 use tidewater_protocol::entry::Entry;
 use tidewater_scheduler::memory::{Group, MemoryShares, Plan, Snapshot};
@@ -38,27 +38,42 @@ pub(super) struct Memory {
 }
 
 impl State {
-    /// Puts a job on disk until it is resumed, or lets it go on. Either may be repeated.
-    pub fn set_suspended(&mut self, job: JobId, is_suspended: bool) -> Result<()> {
-        if is_suspended && !self.may_run_on(job) {
-            return Err(Error::Refused(format!(
-                "job {job} is ending or has ended; see `tidewater jobs`"
-            )));
-        }
+    /// Puts a job on disk until it is resumed, or lets it go on. Either may be repeated. A job that is
+    /// in the queue is held there, and so are an array's queued tasks.
+    pub fn set_suspended(&mut self, target: JobRef, is_suspended: bool) -> Result<()> {
+        let runner = self.runner(target).filter(|&job| !is_suspended || self.may_be_suspended(job));
+        let Some(job) = runner else {
+            let what =
+                if target.task.is_some() { "is not running" } else { "is ending or has ended" };
+            let refusal = Error::Refused(format!("job {target} {what}; see `tidewater jobs`"));
+            return if is_suspended { Err(refusal) } else { Ok(()) };
+        };
         if self.jobs[&job].history.is_suspended != is_suspended {
             tracing::info!(%job, "job {}", if is_suspended { "suspended" } else { "resumed" });
-            self.change_history(job, |history| history.is_suspended = is_suspended);
-            match is_suspended {
-                true => self.suspend_whole(job),
-                false => self.directory.call_off_suspension(job),
+        }
+        for job in self.runners(target).into_iter().chain([job]) {
+            if self.jobs[&job].history.is_suspended != is_suspended
+                && (!is_suspended || self.may_be_suspended(job))
+            {
+                self.change_history(job, |history| history.is_suspended = is_suspended);
+                self.review_readiness(job);
+                match is_suspended {
+                    _ if !self.is_running(job) => {}
+                    true => self.suspend_whole(job),
+                    false => self.directory.call_off_suspension(job),
+                }
             }
         }
         Ok(())
     }
 
+    fn may_be_suspended(&self, job: JobId) -> bool {
+        self.may_run_on(job) || self.jobs[&job].history.is_queued && !self.jobs[&job].is_stopped()
+    }
+
     /// Whether its user wants the job on disk.
     pub(super) fn is_held_on_disk(&self, job: JobId) -> bool {
-        self.jobs.get(&job).is_some_and(|it| it.history.is_suspended) && self.may_run_on(job)
+        self.jobs.get(&job).is_some_and(|it| it.history.is_suspended) && self.may_be_suspended(job)
     }
 
     /// Whether such a job's lost threads are left on disk, since there may be no room to restore them first.
@@ -97,7 +112,7 @@ impl State {
         self.memory.next_plan = self.now + PERIOD.max((clock::now() - began) * TIME_DIVISOR);
     }
 
-    fn may_run_on(&self, job: JobId) -> bool {
+    pub(super) fn may_run_on(&self, job: JobId) -> bool {
         self.directory.ending(job).is_some_and(|ending| ending.phase() == Phase::Running)
     }
 

@@ -6,7 +6,7 @@ use crate::thread::{Outcome, Thread};
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Behaviour, EXTENT_SPACE, PAGE_BYTES, ThreadId};
 
-/// The memory that a thread without a cap is told the machine has.
+/// The memory that the first release told a thread without a cap of.
 const NOMINAL_MEMORY_BYTES: u64 = 16 << 30;
 
 /// One unending stream for each thread of each job.
@@ -91,7 +91,8 @@ impl Thread {
 
     /// In all, and free.
     pub(super) fn memory_bytes(&self) -> (u64, u64) {
-        let total = self.program.job.spec.memory_cap_bytes.unwrap_or(NOMINAL_MEMORY_BYTES);
+        let job = &self.program.job;
+        let total = job.machine_bytes.or(job.spec.memory_cap_bytes).unwrap_or(NOMINAL_MEMORY_BYTES);
         (total, total.saturating_sub(self.space.used_bytes()))
     }
 

@@ -51,6 +51,8 @@ impl Plan {
             birth_bytes: footprint.birth_bytes,
             home_bytes: footprint.home_bytes,
             behaviour: Behaviour::CURRENT,
+            task: None,
+            machine_bytes: None,
         };
         Self { program, job, inputs: Vec::new(), runners: 2, tracked: true, quota_bytes: u64::MAX }
     }

@@ -1,0 +1,165 @@
+//! Counts what each job uses, adds it to its tenant's [usage](super::usage), and enforces time limits.
+//!
+//! Invariant: a job's account and its tenant's usage are saved together, and nodes report totals. So a new
+//! leader counts nothing twice. It misses only what a node that died with the old one had used since the last save.
+
+use super::usage::Timeline;
+use super::{Scope, State};
+use crate::clock;
+use crate::records::{Key, Usage};
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::time::Duration;
+use tidewater_model::api::{STATUS_TIMED_OUT, UsageInfo};
+use tidewater_model::units::Elapsed;
+use tidewater_model::{Exit, JobId, SessionId, TenantId};
+use tidewater_protocol::directory::Outcome;
+use tidewater_protocol::wire::control::Spent;
+
+const METER_EVERY: Duration = Duration::from_millis(100);
+const SAVE_EVERY: Duration = Duration::from_secs(5);
+/// Metering takes no more than this part of the leader's time.
+const TIME_DIVISOR: u32 = 100;
+
+#[derive(Default)]
+pub(super) struct Accounts {
+    pub usage: BTreeMap<TenantId, Timeline>,
+    next_metering: Duration,
+}
+
+/// What a running job has used that its tenant's usage does not show yet.
+#[derive(Default)]
+pub(super) struct Unsaved {
+    usage: Usage,
+    /// The uptimes at which it was last metered, and saved.
+    metered_at: Option<Duration>,
+    saved_at: Option<Duration>,
+}
+
+impl Unsaved {
+    pub fn start(&mut self, uptime: Duration) {
+        self.metered_at = Some(uptime);
+    }
+
+    fn elapse(&mut self, uptime: Duration) -> Duration {
+        uptime - self.metered_at.replace(uptime).unwrap_or(uptime)
+    }
+}
+
+impl State {
+    pub(super) fn note_spent(&mut self, session: SessionId, id: JobId, spent: Spent) {
+        let Some(job) = self.jobs.get_mut(&id).filter(|it| it.history.end.is_none()) else {
+            return;
+        };
+        let (meter, sessions) = (&mut job.account.meter, &mut job.account.sessions);
+        let at = sessions.binary_search_by_key(&session, |it| it.0).unwrap_or_else(|at| {
+            sessions.insert(at, (session, Duration::ZERO));
+            at
+        });
+        let more = spent.cpu.saturating_sub(sessions[at].1);
+        sessions[at].1 += more;
+        meter.cpu = meter.cpu.saturating_add(more);
+        meter.peak_bytes = meter.peak_bytes.max(spent.peak_bytes);
+        job.unsaved.usage.cpu_s += more.as_secs_f64();
+    }
+
+    pub(super) fn meter_jobs(&mut self) {
+        if self.now < self.accounts.next_metering {
+            return;
+        }
+        let (began, loads, uptime) = (clock::now(), self.loads(|_| true), self.uptime);
+        let (mut to_save, mut overdue) = (Vec::new(), Vec::new());
+        for (id, tally) in self.directory.jobs() {
+            let job = self.jobs.get_mut(&id).expect("a running job is on record");
+            let elapsed = job.unsaved.elapse(uptime);
+            if tally.living > tally.unplaced + tally.suspended {
+                let born = (tally.living - tally.unplaced - tally.suspended)
+                    * job.submission.job.birth_bytes;
+                let bytes = loads.get(&id).map_or(0, |load| load.memory_bytes).max(born);
+                job.unsaved.usage.memory_gib_s +=
+                    bytes as f64 / f64::from(1 << 30) * elapsed.as_secs_f64();
+                let meter = &mut job.account.meter;
+                meter.running += elapsed;
+                meter.peak_bytes = meter.peak_bytes.max(bytes);
+                let limit = job.submission.terms.time_limit;
+                overdue
+                    .extend(limit.filter(|&limit| meter.running > limit).map(|limit| (id, limit)));
+            }
+            let is_due = uptime >= *job.unsaved.saved_at.get_or_insert(uptime) + SAVE_EVERY;
+            to_save.extend((is_due && job.unsaved.usage != Usage::default()).then_some(id));
+        }
+        to_save.into_iter().for_each(|id| self.save_account(id));
+        overdue.retain(|&(id, _)| self.may_run_on(id));
+        for (id, limit) in overdue {
+            let reason =
+                Some(format!("it passed its time limit of {}; raise --time", Elapsed(limit)));
+            self.directory.stop_job(id, Outcome::Failed(Exit { status: STATUS_TIMED_OUT, reason }));
+        }
+        let pause = ((clock::now() - began) * TIME_DIVISOR).clamp(METER_EVERY, 10 * METER_EVERY);
+        self.accounts.next_metering = self.now + pause;
+    }
+
+    /// The job has ended, after it had threads.
+    pub(super) fn close_account(&mut self, id: JobId) {
+        let uptime = self.uptime;
+        let job = self.job_mut(id);
+        job.account.meter.running += job.unsaved.elapse(uptime).min(METER_EVERY);
+        job.account.sessions = Vec::new();
+        job.unsaved.usage.ended_jobs = 1;
+        self.save_account(id);
+    }
+
+    fn save_account(&mut self, id: JobId) {
+        let job = self.jobs.get_mut(&id).expect("the job is on record");
+        job.unsaved.saved_at = Some(self.uptime);
+        self.writes.put(Key::Account(id), &job.account);
+        let tenant = job.submission.job.tenant;
+        let timeline = self.accounts.usage.entry(tenant).or_default();
+        for (at, total) in timeline.add(clock::unix_s() as u64, take(&mut job.unsaved.usage)) {
+            match total {
+                Some(total) => self.writes.put(Key::Usage(tenant, at), &total),
+                None => self.writes.delete(Key::Usage(tenant, at)),
+            }
+        }
+    }
+
+    pub(super) fn forget_usage(&mut self, tenant: TenantId) {
+        let timeline = self.accounts.usage.remove(&tenant).unwrap_or_default();
+        timeline.times().for_each(|at| self.writes.delete(Key::Usage(tenant, at)));
+    }
+
+    /// Over the last `since`, or since each tenant was added.
+    pub fn usage(&self, scope: Scope, since: Option<Duration>) -> Vec<UsageInfo> {
+        self.sum_usage(scope, since, |unsaved| unsaved)
+    }
+
+    /// The same as of the last saves, so that no new leader shows less. A counter that fell would seem to have been reset.
+    pub fn saved_usage(&self, scope: Scope) -> Vec<UsageInfo> {
+        self.sum_usage(scope, None, |_| Usage::default())
+    }
+
+    fn sum_usage(
+        &self,
+        scope: Scope,
+        since: Option<Duration>,
+        count: fn(Usage) -> Usage,
+    ) -> Vec<UsageInfo> {
+        let from = since.map_or(0, |since| (clock::unix_s() - since.as_secs_f64()) as u64);
+        let saved = |id| self.accounts.usage.get(&id).map(|it| it.since(from)).unwrap_or_default();
+        let visible = self.tenants.keys().filter(|&&id| scope.covers(id));
+        let mut all = BTreeMap::from_iter(visible.map(|&id| (id, saved(id))));
+        let running =
+            self.directory.jobs().map(|(id, _)| id).chain(self.held_successes.iter().copied());
+        for job in running.map(|id| &self.jobs[&id]) {
+            let more = Usage { ended_jobs: 1, ..count(job.unsaved.usage) };
+            all.entry(job.submission.job.tenant).and_modify(|sum| *sum += more);
+        }
+        let describe = |(id, usage): (TenantId, Usage)| UsageInfo {
+            tenant: self.tenant_name(id),
+            cpu_seconds: usage.cpu_s,
+            memory_gib_seconds: usage.memory_gib_s,
+            jobs: usage.ended_jobs,
+        };
+        all.into_iter().map(describe).collect()
+    }
+}
