@@ -28,6 +28,7 @@ use tidewater_client::{CONFIG_VARIABLE, Client, Error, Launch};
 use tidewater_model::{
     JobId, Recovery, STDIN_VARIABLE,
     api::{JobInfo, STATUS_CANCELLED, Submit},
+    objects::Url,
     units::{ParseUnitError, parse_duration, parse_size},
 };
 
@@ -55,8 +56,9 @@ pub struct Args {
     /// Cap each thread's memory, spawned ones too; reserves nothing
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
-    /// A file or folder that the job can read by its base name; may be repeated
-    #[arg(long = "input", value_name = "PATH")]
+    /// A file or folder that the job can read by its relative path or its base name; may be repeated.
+    /// Nodes fetch s3://BUCKET/KEY and file:///SHARED/PATH as they are read, and a folder's URL ends in /
+    #[arg(long = "input", value_name = "PATH|URL")]
     inputs: Vec<PathBuf>,
     /// Another command to ship, with its libraries, and put on the job's PATH; may be repeated
     #[arg(long, value_name = "COMMAND")]
@@ -121,6 +123,10 @@ struct Every(Option<Duration>);
 
 impl Args {
     pub fn run(mut self) -> Result<u8> {
+        let urls = self.inputs.extract_if(.., |it| it.to_str().is_some_and(Url::is_meant_by));
+        let remote_inputs: Result<_, _> =
+            urls.map(|it| it.to_string_lossy().parse::<Url>()).collect();
+        let remote_inputs = remote_inputs.map_err(anyhow::Error::msg)?;
         let scratch = private_folder()?;
         match stdin::prepare(self.stdin.as_deref(), self.detach, scratch.path())? {
             Stdin::Empty => {}
@@ -149,6 +155,8 @@ impl Args {
             // Of two values for one name, the later counts.
             env: Vec::from_iter(BTreeMap::from_iter(self.env)),
             inputs: self.inputs,
+            remote_inputs,
+            s3: None,
             ranks: self.threads,
             tenant: self.tenant,
             memory_cap_bytes: self.memory,

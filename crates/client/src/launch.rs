@@ -1,10 +1,11 @@
 //! From files on this machine to a running job. A file that the cluster has is not sent again.
 
 use crate::image::{self, Files, Image};
+use crate::input_names::{Named, Names};
 use crate::pack::{Pack, ordinary_file_bytes};
 use crate::{Client, Error, http::LONG_SILENCE};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::{self, Read},
     path::{Path, PathBuf},
@@ -14,6 +15,7 @@ use tidewater_model::{
     Digest, STDIN_VARIABLE,
     api::{Batch, InputRef, JobInfo, Submit},
     image::{ATTRIBUTES, InputAttributes, MANIFEST, is_code},
+    objects::{InputUrl, S3Config, Stores, Url},
     stored,
 };
 use ureq::{
@@ -42,8 +44,12 @@ pub struct Launch {
     pub images: Vec<PathBuf>,
     pub args: Vec<String>,
     pub env: Vec<(String, String)>,
-    /// Files and folders. The job finds each under its base name.
+    /// Files and folders. The job finds each under its base name, and under its path if that is relative.
     pub inputs: Vec<PathBuf>,
+    /// More of them, which nodes fetch as they are read.
+    pub remote_inputs: Vec<Url>,
+    /// By default, as the `AWS_` variables say.
+    pub s3: Option<S3Config>,
     pub ranks: u64,
     pub tenant: Option<String>,
     pub memory_cap_bytes: Option<u64>,
@@ -72,6 +78,8 @@ impl Launch {
             args: Vec::new(),
             env: Vec::new(),
             inputs: Vec::new(),
+            remote_inputs: Vec::new(),
+            s3: None,
             ranks: 1,
             tenant: None,
             memory_cap_bytes: None,
@@ -84,19 +92,32 @@ impl Launch {
 
     /// Each input file or empty folder, by the name that the job will know it by.
     fn input_files(&self) -> Result<BTreeMap<String, PathBuf>, Error> {
-        let (mut files, mut named) = (BTreeMap::new(), BTreeMap::new());
+        let (mut files, names) = (BTreeMap::new(), self.input_names()?);
         for input in &self.inputs {
-            let name = base_name(input)?;
-            if let Some(other) = named.insert(name.clone(), input).filter(|other| *other != input) {
-                return Err(Error::Invalid(format!(
-                    "the inputs {} and {} would both be `{name}` to the job; rename one",
-                    other.display(),
-                    input.display()
-                )));
-            }
-            gather(input, name, &mut files)?;
+            gather(input, names.chosen[&Named::local(input)?].clone(), &mut files)?;
         }
         Ok(files)
+    }
+
+    fn input_names(&self) -> Result<Names, Error> {
+        let local = self.inputs.iter().map(|path| Named::local(path));
+        Names::choose(
+            local
+                .chain(self.remote_inputs.iter().map(Named::remote).map(Ok))
+                .collect::<Result<_, _>>()?,
+        )
+    }
+
+    fn stores(&self, names: &Names) -> Result<Stores, Error> {
+        let named = self.remote_inputs.iter().map(|url| (&names.chosen[&Named::remote(url)], url));
+        let inputs = BTreeSet::from_iter(named)
+            .into_iter()
+            .map(|(name, url)| InputUrl { name: name.clone(), url: url.clone() });
+        let mut stores = Stores { inputs: inputs.collect(), s3: None };
+        if stores.urls().any(|url| url.bucket().is_some()) {
+            stores.s3 = Some(self.s3.clone().map_or_else(crate::s3::s3_config_from_env, Ok)?);
+        }
+        Ok(stores)
     }
 
     /// None, or all but the standard input.
@@ -111,7 +132,7 @@ impl Launch {
 }
 
 /// Those of the files, and of the input folders that hold them.
-fn attributes_of(files: &Files) -> Result<InputAttributes, Error> {
+fn attributes_of(files: &Files, names: Names) -> Result<InputAttributes, Error> {
     let mut by_name = BTreeMap::new();
     for (name, path) in files {
         let innermost = Some(name.trim_end_matches('/'));
@@ -123,7 +144,7 @@ fn attributes_of(files: &Files) -> Result<InputAttributes, Error> {
             }
         }
     }
-    Ok(InputAttributes { by_name })
+    Ok(InputAttributes { by_name, aliases: names.aliases })
 }
 
 fn are_too_many_to_list(files: &Files) -> bool {
@@ -155,12 +176,14 @@ impl Client {
     /// Uploads what the job needs. The result can be submitted many times, under fresh keys.
     pub fn prepare(&self, launch: &Launch, show: &mut dyn FnMut(Upload)) -> Result<Submit, Error> {
         let mut files = launch.input_files()?;
-        let attributes = attributes_of(&files)?;
+        let names = launch.input_names()?;
+        let stores = launch.stores(&names)?;
+        let attributes = attributes_of(&files, names)?;
         let packs = Pack::all(launch.take_files_to_pack(&mut files))?;
         let (program, image) = image::gather(launch)?;
         let program = self.upload(&program, show)?;
         let mut inputs = self.upload_inputs(files, packs, show)?;
-        if !attributes.by_name.is_empty() {
+        if !attributes.by_name.is_empty() || !attributes.aliases.is_empty() {
             // It is no file of the user's, so its upload is not shown.
             inputs.push(self.upload_bytes(
                 ATTRIBUTES,
@@ -186,6 +209,7 @@ impl Client {
             one_cpu_kind: launch.one_cpu_kind,
             recovery: launch.recovery,
             batch: launch.batch.clone(),
+            stores,
         })
     }
 
@@ -302,7 +326,7 @@ impl<R: Read> Read for Watched<'_, R> {
     }
 }
 
-fn base_name(path: &Path) -> Result<String, Error> {
+pub(crate) fn base_name(path: &Path) -> Result<String, Error> {
     // A link keeps its own name. Only `.` and its like are resolved.
     let named = match path.file_name() {
         Some(_) => path.to_owned(),

@@ -16,10 +16,12 @@ mod config;
 mod error;
 mod http;
 mod image;
+mod input_names;
 mod launch;
 mod lines;
 mod pack;
 mod routes;
+mod s3;
 mod spool;
 
 pub use config::{CONFIG_VARIABLE, Config};

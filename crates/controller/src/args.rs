@@ -53,6 +53,9 @@ pub struct Args {
     /// For tests, which cannot wait for two weeks of uptime
     #[arg(long, hide = true, value_parser = parse_duration)]
     pub keep_ended_jobs: Option<Duration>,
+    /// For `dev`, whose administrator is the user that the nodes run as, and so may name any store
+    #[arg(long, hide = true)]
+    pub local_cluster: bool,
 }
 
 impl Args {

@@ -24,6 +24,7 @@ const REST_BETWEEN_TERMS: Duration = Duration::from_millis(200);
 pub struct Controller {
     pub settings: Settings,
     pub admin_token: TokenHash,
+    pub is_local_cluster: bool,
     pub store: Arc<Store>,
     pub steward: Arc<Steward>,
     pub callers: Callers,
@@ -37,6 +38,7 @@ impl Controller {
     pub fn new(
         settings: Settings,
         admin_token: TokenHash,
+        is_local_cluster: bool,
         endpoint: Endpoint,
         catalog: Catalog,
         store: Store,
@@ -45,7 +47,18 @@ impl Controller {
         let steward = Steward::start(endpoint.clone(), settings.address.clone(), settings.lease);
         let limits = Limits::default();
         let callers = Callers::new(settings.lease);
-        Self { callers, settings, admin_token, store, steward, limits, endpoint, catalog, leader }
+        Self {
+            callers,
+            settings,
+            admin_token,
+            is_local_cluster,
+            store,
+            steward,
+            limits,
+            endpoint,
+            catalog,
+            leader,
+        }
     }
 
     /// This controller's term, if no other can have begun yet.

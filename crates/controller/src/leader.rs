@@ -38,6 +38,7 @@ pub struct Leader {
     pub effort: Mutex<Effort>,
     /// Rung when this disk has no room for an upload, and a majority of the controllers' disks have.
     pub lacks_room: Notify,
+    pub has_store_work: Notify,
     /// Emptied when it is over, since the term lasts for as long as anyone holds it.
     term: Mutex<Option<Term>>,
     state: Mutex<State>,
@@ -70,6 +71,7 @@ impl Leader {
             sources,
             effort,
             lacks_room,
+            has_store_work: Notify::new(),
             term: Mutex::new(Some(term)),
             state,
             endpoint,
@@ -112,6 +114,9 @@ impl Leader {
         }
         if state.is_plan_due() {
             self.plan_due.notify_one();
+        }
+        if state.has_store_work() {
+            self.has_store_work.notify_one();
         }
         self.note_decision(clock::now() - began);
         drop(state);
@@ -207,6 +212,7 @@ impl Leader {
         chores.spawn_on(self.clone().announce(term.number(), settings.clone()), deciders);
         chores.spawn_on(self.clone().watch_for_losses(), deciders);
         chores.spawn_on(crate::repairs::keep_repairing(self.clone()), deciders);
+        chores.spawn_on(crate::stores::keep_working(self.clone()), deciders);
         for controller in self.store.others().map(Some).chain([None]) {
             chores.spawn_on(self.clone().sweep(controller.map(String::from)), deciders);
         }

@@ -31,6 +31,7 @@ mod sources;
 mod state;
 mod steward;
 mod store;
+mod stores;
 #[cfg(test)]
 mod tests;
 
@@ -107,7 +108,14 @@ async fn run(args: Args, on_start: impl FnOnce(&Arc<Controller>)) -> anyhow::Res
         keep_ended_jobs: args.keep_ended_jobs,
         forget_after: args.forget_after,
     };
-    let controller = Arc::new(Controller::new(settings, admin_token, endpoint, catalog, store));
+    let controller = Arc::new(Controller::new(
+        settings,
+        admin_token,
+        args.local_cluster,
+        endpoint,
+        catalog,
+        store,
+    ));
     on_start(&controller);
     // Only these threads and the API's take the leader's lock. The sockets and the catalog's beats never wait for it.
     let deciders = pool::Pool::start("leader", 2)?;

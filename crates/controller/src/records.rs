@@ -1,9 +1,11 @@
 //! What the catalog holds. [`tidewater_model::stored`] says how keys and values may be extended.
 
 mod accounts;
+mod stores;
 mod submission;
 
 pub use accounts::{Account, TaskEnd, Usage};
+pub use stores::JobStores;
 pub use submission::{Submission, Terms};
 
 use crate::state::TokenHash;
@@ -61,6 +63,8 @@ pub enum Key {
     Tasks(JobId, u64),
     /// [`Usage`]: all that the tenant had used by the end of this second since the Unix epoch.
     Usage(TenantId, u64),
+    /// [`JobStores`]
+    Stores(JobId),
 }
 
 /// Ids are never used twice, even after what they named is gone.
@@ -211,6 +215,7 @@ fn released_format() {
         .extensible::<Account>("Account")
         .extensible::<Vec<(u32, TaskEnd)>>("Tasks")
         .extensible::<Usage>("Usage")
+        .extensible::<JobStores>("Stores")
         .keys::<Key>("key")
         .assert_reads_released("catalog");
 }

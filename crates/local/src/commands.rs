@@ -31,6 +31,7 @@ impl Commands<'_> {
             format!("--listen={}", self.controller_addresses()[index]),
             format!("--http=127.0.0.1:{}", self.ports.controllers[index].http),
             format!("--admin-token-file={}", self.keys.admin_token_file().display()),
+            "--local-cluster".into(),
         ]);
         if !self.ports.etcd.is_empty() {
             let urls =

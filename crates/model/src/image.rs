@@ -57,6 +57,9 @@ pub struct Attributes {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct InputAttributes {
     pub by_name: BTreeMap<String, Attributes>,
+    /// Second names of input files and folders, each with the first.
+    #[serde(default)]
+    pub aliases: BTreeMap<String, String>,
 }
 
 impl From<&Metadata> for Attributes {

@@ -28,6 +28,8 @@ pub struct JobSpec {
     pub checkpoint_every: Option<Duration>,
     /// With `None` the job begins by recovering thread by thread, and changes as its ranks behave.
     pub recovery: Option<Recovery>,
+    /// It has [inputs in users' stores](crate::objects), for whose list a node asks the leader.
+    pub has_remote_inputs: bool,
 }
 
 /// What rolls back when one of a job's threads is lost.

@@ -7,11 +7,38 @@ use std::fmt;
 use std::str::FromStr;
 use utoipa::ToSchema;
 
+/// How many files a job's URLs may name.
+pub const MOST_REMOTE_INPUTS: usize = 10_000;
+
+/// What a job uses outside the cluster.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Stores {
+    #[serde(default)]
+    pub inputs: Vec<InputUrl>,
+    /// Needed if any URL is in S3.
+    pub s3: Option<S3Config>,
+}
+
+/// A file or a folder that the job reads at the relative path `name`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct InputUrl {
+    pub name: String,
+    #[schema(value_type = String)]
+    pub url: Url,
+}
+
+/// A file that the job reads at the relative path `name`, and that nodes fetch as it does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RemoteInput {
+    pub name: String,
+    pub object: Object,
+}
+
 /// `s3://bucket/key` or `file:///path`. It names a folder if it ends in `/`.
 ///
 /// No part of its path is empty, `.` or `..`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
+#[serde(remote = "Self")]
 pub struct Url {
     /// `None` in a shared folder.
     bucket: Option<String>,
@@ -38,7 +65,7 @@ pub struct Credentials {
 
 /// What an operator lets a tenant name: an S3 endpoint, or a shared folder and all below it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
+#[serde(remote = "Self")]
 pub enum AllowedStore {
     Endpoint(String),
     Folder(Url),
@@ -77,6 +104,19 @@ pub enum StoreError {
     /// It may work later.
     #[error("{0}")]
     Unavailable(String),
+}
+
+impl Stores {
+    pub fn urls(&self) -> impl Iterator<Item = &Url> {
+        self.inputs.iter().map(|input| &input.url)
+    }
+}
+
+impl RemoteInput {
+    /// About how much it takes in a list.
+    pub fn record_bytes(&self) -> u64 {
+        (self.name.len() + self.object.url.path.len() + self.object.version.len() + 40) as u64
+    }
 }
 
 impl Url {
@@ -188,24 +228,25 @@ impl fmt::Display for AllowedStore {
     }
 }
 
-macro_rules! stored_as_text {
+macro_rules! text_in_json {
     ($($type:ty),*) => {$(
-        impl TryFrom<String> for $type {
-            type Error = String;
-
-            fn try_from(text: String) -> Result<Self, String> {
-                text.parse()
+        impl Serialize for $type {
+            fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+                if to.is_human_readable() { to.collect_str(self) } else { Self::serialize(self, to) }
             }
         }
 
-        impl From<$type> for String {
-            fn from(value: $type) -> Self {
-                value.to_string()
+        impl<'de> Deserialize<'de> for $type {
+            fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+                match from.is_human_readable() {
+                    true => String::deserialize(from)?.parse().map_err(serde::de::Error::custom),
+                    false => Self::deserialize(from),
+                }
             }
         }
     )*};
 }
-stored_as_text!(Url, AllowedStore);
+text_in_json!(Url, AllowedStore);
 
 impl fmt::Debug for Credentials {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {

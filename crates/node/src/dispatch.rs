@@ -151,6 +151,9 @@ fn on_request(node: &Arc<Node>, sender: Arc<str>, request: Request, responder: R
             let (boot, copied) = (holder.spec.boot, restore::repair(holder, repair).await);
             responder.reply(&Reply::Repaired(copied.map(|()| boot).map_err(|it| it.to_string())))
         })),
+        Request::Store(call) => drop(tokio::spawn(async move {
+            responder.reply(&Reply::Store(crate::stores::calls::answer(holder, *call).await))
+        })),
         Request::Ping => responder.reply(&Reply::Pong),
         Request::Seal(keys, seen) => drop(spawn_blocking(move || {
             responder.reply(&holder::seal(&holder, Some(&sender), keys, seen))

@@ -17,6 +17,7 @@
 //! | [`transfers`] | moving threads, and the streams and kernel threads that carry pages |
 //! | [`replicas`] | writing, keeping and restoring checkpoints and logs |
 //! | [`messages`] | routing what threads send one another |
+//! | [`stores`] | users' files in S3 and in shared folders |
 //!
 //! [`dispatch`] hands all that arrives from the network to one of them.
 //!
@@ -32,6 +33,7 @@ mod memory;
 mod messages;
 mod replicas;
 mod session;
+mod stores;
 mod transfers;
 
 pub use args::Args;
@@ -82,6 +84,7 @@ struct Node {
     /// As of the last [probe](disk_probe).
     is_disk_failing: std::sync::atomic::AtomicBool,
     library: blobs::Library,
+    caches: stores::Caches,
     session: parking_lot::Mutex<Option<session::Handle>>,
 }
 
@@ -170,6 +173,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         endpoint,
         chains,
         library: blobs::Library::new(blobs, disk.clone()),
+        caches: Default::default(),
         disk,
         is_disk_failing: Default::default(),
         session: Default::default(),

@@ -132,6 +132,7 @@ fn member(id: u32) -> Member {
 fn job(tenant: u32) -> Job {
     let spec = JobSpec {
         recovery: Default::default(),
+        has_remote_inputs: false,
         name: "job".into(),
         program: Digest([0; 32]),
         args: Vec::new(),

@@ -14,6 +14,7 @@ pub struct Greeting {
     pub job: Job,
     pub program: JobFile,
     pub inputs: Vec<JobFile>,
+    pub remote_inputs: Vec<tidewater_model::objects::RemoteInput>,
     pub runners: usize,
     pub short_slices: bool,
     pub cgroup: Option<std::path::PathBuf>,
@@ -73,6 +74,15 @@ fn end(buffer: &mut [u8], start: usize, left_out_bytes: usize) {
     // A length that does not fit is sent as one that the reader refuses.
     let len = u32::try_from(len).unwrap_or(u32::MAX);
     buffer[start..][..HEADER_BYTES].copy_from_slice(&len.to_le_bytes());
+}
+
+/// Waits for one whole frame.
+pub fn read<T: serde::de::DeserializeOwned>(mut socket: impl io::Read) -> io::Result<T> {
+    let mut header = [0; HEADER_BYTES];
+    socket.read_exact(&mut header)?;
+    let mut body = vec![0; u32::from_le_bytes(header) as usize];
+    socket.read_exact(&mut body)?;
+    postcard::from_bytes(&body).map_err(io::Error::other)
 }
 
 /// The length of the first frame's body, once its header is there.

@@ -8,6 +8,7 @@ use crate::file_cache::FileCache;
 use crate::image_files::ImageFiles;
 use crate::mapped_files::{Damaged, Mapped};
 use crate::program::Image;
+use crate::remote_inputs::{self, RemoteFiles};
 use crate::space::Window;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::cell::{Cell, RefCell};
@@ -61,9 +62,10 @@ impl JobFiles {
         program: &JobFile,
         Job { spec, behaviour, .. }: &Job,
         inputs: &[JobFile],
+        remote: Option<&'static RemoteFiles>,
         cache: FileCache,
     ) -> io::Result<Self> {
-        let mapped = Mapped::new(&spec.inputs, inputs, program, cache)?;
+        let mapped = Mapped::new(&spec.inputs, inputs, program, remote, cache)?;
         let mut inputs = Inputs::list(&spec.inputs, MAPPED.get_or_init(|| mapped))?;
         if let Some(name @ (STDIN_FILE_NAME | STDIN_PIPE_NAME)) = spec.stdin_name() {
             inputs.by_name.remove(name);
@@ -152,9 +154,20 @@ fn code_windows(image: &Image) -> Vec<(Range<u64>, u64)> {
     windows
 }
 
+/// Gives a second name to the file `name`, or to all that is in the folder `name`.
+fn add_alias<T: Copy>(by_name: &mut BTreeMap<String, T>, name: &str, alias: &str) {
+    // `0` is the character after `/`.
+    let inside = by_name.range(format!("{name}/")..format!("{name}0"));
+    let named = inside.chain(by_name.get_key_value(name));
+    let aliased =
+        Vec::from_iter(named.map(|(path, it)| (format!("{alias}{}", &path[name.len()..]), *it)));
+    by_name.extend(aliased);
+}
+
 pub struct Inputs {
     mapped: &'static Mapped,
-    /// In the job's order, then the program's own file, and then the files that are in packs.
+    /// In the job's order, then the program's own file, and then the files that are in packs. The remote inputs
+    /// have the places after these.
     contents: Vec<&'static [u8]>,
     /// Each one's place in that order, by its relative path.
     pub by_name: BTreeMap<String, usize>,
@@ -184,6 +197,7 @@ impl Inputs {
                 this.contents.push(contents);
             }
         }
+        this.list_remote();
         let manifest = this.decode(specs, MANIFEST)?;
         this.image = manifest.map(|manifest| ImageFiles::new(manifest, &this.by_name));
         Ok(this)
@@ -191,14 +205,67 @@ impl Inputs {
 
     fn take_attributes(&mut self, specs: &[Input]) -> io::Result<()> {
         self.by_name.remove(ATTRIBUTES);
-        let InputAttributes { by_name } = self.decode(specs, ATTRIBUTES)?.unwrap_or_default();
+        let InputAttributes { by_name, aliases } =
+            self.decode(specs, ATTRIBUTES)?.unwrap_or_default();
         for (name, attributes) in by_name {
             match self.by_name.get(&name) {
                 Some(&nth) => self.file_attributes.insert(nth, attributes),
                 None => self.folder_attributes.insert(name, attributes),
             };
         }
+        for (alias, name) in aliases {
+            add_alias(&mut self.by_name, &name, &alias);
+            add_alias(&mut self.folder_attributes, &name, &alias);
+        }
         Ok(())
+    }
+
+    fn list_remote(&mut self) {
+        self.by_name.remove(remote_inputs::INPUT_NAME);
+        let remote = self.remote_files().into_iter().flat_map(|remote| &remote.inputs);
+        for (nth, input) in (self.contents.len()..).zip(remote) {
+            self.by_name.insert(input.name.clone(), nth);
+            let modified_s = input.object.modified_at;
+            self.file_attributes
+                .insert(nth, Attributes { mode: 0o644, modified_s, modified_ns: 0 });
+        }
+    }
+
+    /// What stands for them comes just before the program.
+    fn remote_mapping(&self) -> Option<(&'static RemoteFiles, &Range<u64>)> {
+        let file = self.mapped.files.iter().nth_back(1)?;
+        Some((file.remote?, &file.range))
+    }
+
+    pub fn remote_files(&self) -> Option<&'static RemoteFiles> {
+        Some(self.remote_mapping()?.0)
+    }
+
+    /// The input's offsets among the remote ones, if it is one.
+    pub fn remote(&self, nth: usize) -> Option<(&'static RemoteFiles, Range<u64>)> {
+        let files = self.remote_files()?;
+        Some((files, files.map.offsets(nth.checked_sub(self.contents.len())?)?))
+    }
+
+    /// The offset among the remote inputs that is mapped at `address`.
+    pub fn remote_at(&self, address: u64) -> Option<(&'static RemoteFiles, u64)> {
+        let (files, pages) = self.remote_mapping().filter(|(_, pages)| pages.contains(&address))?;
+        Some((files, address - pages.start))
+    }
+
+    pub fn len(&self, nth: usize) -> u64 {
+        self.remote(nth)
+            .map_or_else(|| self.contents[nth].len() as u64, |(_, it)| it.end - it.start)
+    }
+
+    /// Fills `target` from `offset` on. For a remote input, that may hold up this kernel thread.
+    pub fn read(&self, nth: usize, offset: u64, target: &mut [u8]) {
+        match self.remote(nth) {
+            Some((files, offsets)) => _ = files.copy(offsets.start + offset, target, None),
+            None => {
+                self.copy_or_die(&self.contents[nth][offset as usize..][..target.len()], target)
+            }
+        }
     }
 
     /// `None` if the job has no input of this name.
@@ -259,6 +326,10 @@ impl Inputs {
 
     /// The whole pages that the input is mapped at.
     pub fn range(&self, nth: usize) -> Range<u64> {
+        if let Some(((_, offsets), (_, pages))) = self.remote(nth).zip(self.remote_mapping()) {
+            let end = pages.start + offsets.end.next_multiple_of(PAGE_BYTES);
+            return if end <= pages.end { pages.start + offsets.start..end } else { 0..0 };
+        }
         self.mapped.files.get(nth).map(|file| file.range.clone()).unwrap_or_else(|| {
             let Range { start, end } = self.contents[nth].as_ptr_range();
             start as u64..(end as u64).next_multiple_of(PAGE_BYTES)

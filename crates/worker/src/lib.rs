@@ -10,6 +10,7 @@
 //! | `record` | how that record is cut into parts |
 //! | `space` | its addresses, and the mappings behind them |
 //! | `job_files` | the program and inputs; `mapped_files` checks their blocks, and `file_cache` keeps those, with `protected_blocks` if need be |
+//! | `remote_inputs` | the inputs that its node fetches as they are read |
 //! | `cpu` | its registers, and the switch into and out of it |
 //! | `kernel` | wrappers over system calls |
 
@@ -30,6 +31,7 @@ mod probe;
 pub mod program;
 mod protected_blocks;
 mod record;
+mod remote_inputs;
 mod runtime;
 mod shared_page;
 mod space;

@@ -6,6 +6,7 @@
 use crate::checksums::{BLOCK_BYTES, Checksums};
 use crate::file_cache::FileCache;
 use crate::job_files::JobFile;
+use crate::remote_inputs::{self, RemoteFiles};
 use rustix::mm::{self, MapFlags, ProtFlags};
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -46,6 +47,8 @@ pub struct MappedFile {
     pub contents: &'static [u8],
     /// It holds executables or libraries of the job's image.
     pub is_code: bool,
+    /// Set if it stands for the remote inputs, which are not on this disk.
+    pub remote: Option<&'static RemoteFiles>,
     on_disk: &'static [u8],
     checksums: Checksums,
 }
@@ -55,6 +58,7 @@ impl Mapped {
         specs: &[Input],
         inputs: &[JobFile],
         program: &JobFile,
+        remote: Option<&'static RemoteFiles>,
         cache: FileCache,
     ) -> io::Result<Self> {
         if specs.len() != inputs.len() {
@@ -63,14 +67,17 @@ impl Mapped {
         let (mut files, mut address) = (Vec::new(), INPUT_SPACE.start);
         let specs = specs.iter().map(Some).chain([None]);
         for (spec, JobFile { path, checksums }) in specs.zip(inputs.iter().chain([program])) {
-            let (file, len) = open(path)?;
+            let (file, len) = match spec {
+                Some(spec) if spec.name == remote_inputs::INPUT_NAME => (None, spec.bytes),
+                _ => open(path).map(|(file, len)| (Some(file), len))?,
+            };
             if spec.is_some_and(|spec| spec.bytes != len) || address + len > INPUT_SPACE.end {
                 let reason = format!("{} has {len} bytes, which it should not", path.display());
                 return Err(io::Error::other(reason));
             }
             let range = address..address + len.next_multiple_of(PAGE_BYTES);
-            let on_disk = map(&file, 0, len, None)?;
-            if len > 0 && spec.is_some() {
+            let on_disk = file.as_ref().map_or(Ok(&[][..]), |file| map(file, 0, len, None))?;
+            if !on_disk.is_empty() && spec.is_some() {
                 // SAFETY: it is only advice, for when the file must be read in again.
                 let _ = unsafe {
                     mm::madvise(on_disk.as_ptr() as _, on_disk.len(), mm::Advice::LinuxHugepage)
@@ -87,6 +94,7 @@ impl Mapped {
                 range,
                 contents,
                 is_code,
+                remote: remote.filter(|_| file.is_none()),
                 on_disk,
                 checksums: checksums.clone(),
             });
@@ -209,6 +217,10 @@ impl MappedFile {
 
     /// Copies a block to the start of `target`, checks that copy, and returns its length.
     fn copy_block(&self, nth: usize, target: &mut [u8]) -> Result<usize, Damaged> {
+        if let Some(remote) = self.remote {
+            let len = BLOCK_BYTES.min(self.contents.len() - nth * BLOCK_BYTES);
+            return Ok(remote.copy((nth * BLOCK_BYTES) as u64, &mut target[..len], None));
+        }
         let block = self.block(nth)?;
         let copy = &mut target[..block.len()];
         copy.copy_from_slice(block);

@@ -28,6 +28,7 @@ pub struct Caller {
     pub scope: Scope,
     /// `None` for the administrator.
     pub limits: Option<Arc<TenantLimits>>,
+    pub is_local_cluster: bool,
     slot: Slot,
 }
 
@@ -129,7 +130,7 @@ impl FromRequestParts<Arc<Controller>> for Caller {
             let slots = if is_long { &limits.long_requests } else { &limits.short_requests };
             slot.take_from(slots.clone()).await;
         }
-        Ok(Self { leader, scope, limits, slot })
+        Ok(Self { leader, scope, limits, is_local_cluster: controller.is_local_cluster, slot })
     }
 }
 

@@ -16,6 +16,7 @@ mod openapi;
 mod output;
 mod public;
 mod server;
+mod stores;
 mod submit;
 mod tenants;
 

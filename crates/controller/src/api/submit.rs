@@ -46,6 +46,7 @@ pub async fn submit(caller: Caller, Json(submit): Json<Submit>) -> Result<Json<J
         names => caller.decide(|state| find_all(state, caller.scope, names)).await??,
     };
     let queues = submit.batch.queue || terms.array.is_some() || !after.is_empty();
+    let stores = super::stores::check(&caller, tenant, &submit.stores, !after.is_empty()).await?;
     let digests = [submit.program].into_iter().chain(submit.inputs.iter().map(|it| it.digest));
     let digests = Vec::from_iter(digests);
     let sizes = keep_again(&caller, Some(tenant), &digests).await?;
@@ -71,6 +72,7 @@ pub async fn submit(caller: Caller, Json(submit): Json<Submit>) -> Result<Json<J
         terms,
         queues,
         after,
+        stores,
     };
 
     let deadline = Instant::now() + PATIENCE;
@@ -136,9 +138,13 @@ fn find_all(state: &State, scope: Scope, names: &[String]) -> Result<Vec<JobId>>
 
 fn check(submit: &Submit) -> Result<(), String> {
     let env = submit.env.iter().flat_map(|(name, value)| [name, value]);
-    let names = submit.inputs.iter().map(|input| &input.name);
-    let texts = [&submit.key, &submit.name].into_iter().chain(&submit.args).chain(env).chain(names);
-    let bytes = texts.clone().map(|text| text.len() + 2).sum::<usize>() + 40 * submit.inputs.len();
+    let remote_names = submit.stores.inputs.iter().map(|input| &input.name);
+    let names = submit.inputs.iter().map(|input| &input.name).chain(remote_names);
+    let texts =
+        [&submit.key, &submit.name].into_iter().chain(&submit.args).chain(env).chain(names.clone());
+    let bytes = texts.clone().map(|text| text.len() + 2).sum::<usize>()
+        + 40 * submit.inputs.len()
+        + submit.stores.urls().map(|url| url.to_string().len()).sum::<usize>();
     if submit.ranks == 0 {
         return Err("a job needs at least one thread; raise -n".into());
     } else if submit.key.is_empty() || submit.name.is_empty() {
@@ -161,7 +167,7 @@ fn check(submit: &Submit) -> Result<(), String> {
         return Err(format!("{name:?} cannot be the name of an environment variable"));
     }
     let mut seen = BTreeSet::new();
-    for name in submit.inputs.iter().map(|input| &input.name) {
+    for name in names {
         let path = name.strip_suffix('/').unwrap_or(name);
         let path = if image::includes(name) { &path[1..] } else { path };
         if path.split('/').any(|part| ["", ".", ".."].contains(&part)) {
@@ -244,6 +250,7 @@ fn specify(submit: Submit, program: Footprint, input_sizes: &[u64]) -> Result<Jo
         memory_cap_bytes,
         checkpoint_every,
         recovery,
+        has_remote_inputs: !submit.stores.inputs.is_empty(),
     })
 }
 

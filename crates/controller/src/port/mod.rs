@@ -68,7 +68,9 @@ impl Call {
             (
                 Request::Join(_, Affiliation { seen: Some(seen), .. })
                 | Request::Leave(seen, _)
-                | Request::Drain(seen, _),
+                | Request::Drain(seen, _)
+                | Request::RemoteInputs(seen, _)
+                | Request::StoreError(seen, ..),
                 Ok(leader),
             ) if !leader.lineage.includes(seen) => {
                 self.responder.reply(&as_a_stranger(&leader));
@@ -110,6 +112,12 @@ impl Call {
             (Request::Drain(_, seat), Ok(leader)) => {
                 self.decide(leader, |state| state.drain_before_stop(&sender, seat))
             }
+            (Request::RemoteInputs(_, job), Ok(leader)) => self
+                .decide(leader, |state| state.remote_inputs(&sender, job).unwrap_or_else(refusal)),
+            (Request::StoreError(_, job, error), Ok(leader)) => self.decide(leader, |state| {
+                let noted = state.check_session(&sender).map(|()| state.on_store_error(job, error));
+                noted.map_or_else(refusal, |()| Reply::Noted)
+            }),
             (Request::Ask(seen, question), Ok(leader)) => {
                 let replies = answer_all(leader, vec![(sender, seen, question)]);
                 self.later(async move { Ok(replies.await?.remove(0)) });

@@ -82,6 +82,8 @@ struct StoredSubmission {
     time_limit: Option<Duration>,
     #[serde(default)]
     serial: u64,
+    #[serde(default)]
+    has_remote_inputs: bool,
 }
 
 impl From<Submission> for StoredSubmission {
@@ -110,6 +112,7 @@ impl From<Submission> for StoredSubmission {
             memory_cap_bytes,
             checkpoint_every,
             recovery,
+            has_remote_inputs,
         } = spec;
         Self {
             id,
@@ -123,6 +126,7 @@ impl From<Submission> for StoredSubmission {
             memory_cap_bytes,
             checkpoint_every,
             recovery,
+            has_remote_inputs,
             seed,
             cpu,
             birth_bytes,
@@ -156,6 +160,7 @@ impl From<StoredSubmission> for Submission {
             memory_cap_bytes,
             checkpoint_every,
             recovery,
+            has_remote_inputs: stored.has_remote_inputs,
         };
         let StoredSubmission { id, tenant, seed, cpu, birth_bytes, home_bytes, behaviour, .. } =
             stored;

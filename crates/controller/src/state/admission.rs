@@ -27,6 +27,7 @@ pub struct Admission {
     /// It goes through the queue, and so waits for quota too.
     pub queues: bool,
     pub after: Vec<JobId>,
+    pub stores: Option<crate::records::JobStores>,
 }
 
 /// A node needs about this part of its memory for itself, and for threads to move through.
@@ -79,6 +80,7 @@ impl State {
         let submission = Submission { serial: self.next_serial(), ..submission };
         self.writes.put(Key::Submission(id), &submission);
         self.insert_job(submission);
+        admission.stores.iter().for_each(|stores| self.save_stores(id, stores.clone()));
         if is_queued {
             self.change_history(id, |history| history.is_queued = true);
             self.depend_on(id, after);

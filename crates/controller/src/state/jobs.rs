@@ -195,6 +195,7 @@ impl State {
 
     pub(super) fn record_end(&mut self, id: JobId, outcome: Outcome) {
         self.held_successes.remove(&id);
+        self.forget_stores(id);
         self.jobs[&id].ring();
         if self.jobs[&id].submission.job.task.is_some() {
             self.ended_tasks.push(id);

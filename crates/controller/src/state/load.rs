@@ -133,6 +133,7 @@ impl State {
             Key::Upload(owner, digest) => self.uploads.insert(owner, digest, decode(value)?),
             Key::LeaseBound(id) => self.ledger.inherit_bound(id, decode(value)?),
             Key::Tombstone(id) => _ = self.tombstones.insert(id, Tombstone::new(decode(value)?)),
+            Key::Stores(id) => self.stores.inherit(id, decode(value)?),
             Key::Lags => self.planner.present().inherit_lags(&decode::<Vec<_>>(value)?),
             Key::Thread(key) => {
                 entries.entry(key.job).or_default().push((key.thread, decode(value)?));
@@ -176,6 +177,7 @@ impl State {
             stopping: Default::default(),
             held_successes: Default::default(),
             disks: Default::default(),
+            stores: Default::default(),
             repairs: Default::default(),
             job_keys: Default::default(),
             tombstones: Default::default(),

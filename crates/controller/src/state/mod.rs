@@ -38,6 +38,7 @@ mod shut_out;
 mod stalls;
 mod stopping;
 mod storage;
+mod stores;
 mod tenants;
 mod unreachable;
 mod uploads;
@@ -48,6 +49,7 @@ pub use admission::Admission;
 pub use moves::PendingMove;
 pub use published::Batch;
 pub use repairs::PendingRepair;
+pub use stores::StoreWork;
 pub use tenants::{Scope, TokenHash};
 
 use crate::lease_table::LeaseTable;
@@ -143,6 +145,7 @@ pub struct State {
     /// Jobs that have succeeded, unless a node finds their files damaged.
     held_successes: BTreeSet<JobId>,
     disks: disks::Disks,
+    stores: stores::Stores,
     repairs: repairs::Repairs,
 
     /// Nothing is placed before this, because most of the cluster is expected back.

@@ -93,6 +93,7 @@ impl State {
     /// What a job that is ending waits for, and how to give that up. Of any other job, `cause` is all.
     pub(super) fn explain_wait(&self, job: JobId, cause: Option<String>) -> Option<String> {
         let tally = self.directory.tally(job).unwrap_or_default();
+        let cause = self.store_trouble(job).or(cause);
         let aside = cause.as_ref().map_or(String::new(), |cause| format!(" ({cause})"));
         match self.ending(job).phase() {
             Phase::Running | Phase::Ended => cause,

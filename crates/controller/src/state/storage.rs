@@ -186,6 +186,7 @@ impl State {
             RECORD_BYTES + job.description_bytes + job.submission.terms.task_record_bytes()
         })
         .sum::<u64>()
+            + self.stores.record_bytes(&counts)
             + RECORD_BYTES * tenants.map(|&tenant| self.uploads.count_of(tenant)).sum::<u64>()
     }
 }

@@ -36,6 +36,8 @@ pub struct Submit {
     /// each other. Any other recovers thread by thread.
     #[serde(default)]
     pub recovery: Option<crate::Recovery>,
+    #[serde(default)]
+    pub stores: crate::objects::Stores,
     #[serde(flatten)]
     pub batch: Batch,
 }

@@ -17,7 +17,7 @@ use std::collections::HashMap;
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tidewater_model::{Digest, JobSpec};
+use tidewater_model::{Digest, Job};
 use tidewater_protocol::wire::control::{Reply, Request};
 use tidewater_protocol::wire::peer;
 use tidewater_storage::Blobs;
@@ -61,6 +61,7 @@ pub struct Library {
 pub struct Files {
     pub program: JobFile,
     pub inputs: Vec<JobFile>,
+    pub remote: Option<crate::stores::Cache>,
     _loans: Vec<Loan>,
 }
 
@@ -85,15 +86,17 @@ impl Library {
     }
 
     /// Keeps trying until it has them all.
-    pub async fn fetch(&self, node: &Node, spec: &JobSpec) -> Files {
-        let asked_at = Instant::now();
+    pub async fn fetch(&self, node: &Node, job: &Job) -> Files {
+        let (spec, asked_at) = (&job.spec, Instant::now());
         let inputs = spec.inputs.iter().map(|input| (input.digest, input.bytes));
         let blobs = std::iter::once((spec.program, 0)).chain(inputs);
         let borrowing: Vec<_> =
             blobs.map(|(digest, bytes)| self.borrow(node, digest, bytes, asked_at)).collect();
         let (_loans, mut inputs): (_, Vec<_>) =
             stream::iter(borrowing).buffered(FILES_AT_ONCE).unzip().await;
-        Files { _loans, program: inputs.remove(0), inputs }
+        let remote =
+            if spec.has_remote_inputs { Some(node.caches.open(node, job).await) } else { None };
+        Files { _loans, program: inputs.remove(0), inputs, remote }
     }
 
     fn loan(&self, digest: Digest) -> Loan {

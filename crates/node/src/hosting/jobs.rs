@@ -77,7 +77,7 @@ fn fetch_files(node: Arc<Node>, session: Handle, job: Arc<Job>) -> AbortHandle {
             }
         };
         tokio::select! {
-            files = node.library.fetch(&node, &job.spec) => {
+            files = node.library.fetch(&node, &job) => {
                 session.post(move |session| session.on_files(id, files))
             }
             () = give_back_while_hung => {}

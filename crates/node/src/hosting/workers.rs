@@ -74,13 +74,16 @@ impl Session {
         let mut own = self.jobs.values().filter(|hosted| hosted.job.tenant == tenant);
         let backlogs = own.find_map(|it| Some(it.worker.as_ref()?.sender.backlogs().clone()));
         let cgroup = self.node.tenants.workers_entrance(tenant);
+        let node = self.node.clone();
         let hosted = self.hosted(job);
         let files = hosted.files.as_ref().ok_or(std::io::Error::other("its files are missing"))?;
+        let remote = files.remote.as_ref().map(|cache| cache.connect(&node, job)).transpose()?;
         let (process, sender, receiver) = Worker::spawn(Setup {
             exe: "/proc/self/exe".into(),
             job: &hosted.job,
             program: &files.program,
             inputs: &files.inputs,
+            remote: remote.as_ref(),
             runners,
             short_slices,
             cgroup,

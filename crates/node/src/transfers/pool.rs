@@ -95,6 +95,10 @@ impl Pool {
         Self(Arc::new(Shared { width, tenants, threads: Mutex::default(), runtime }))
     }
 
+    pub fn node_runtime(&self) -> &Handle {
+        &self.0.runtime
+    }
+
     /// How many streams of one kind can run at once.
     pub fn width(&self) -> usize {
         self.0.width

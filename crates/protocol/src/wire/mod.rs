@@ -5,4 +5,5 @@ pub mod control;
 pub mod mail;
 mod manners;
 pub mod peer;
+pub mod stores;
 pub mod worker;

@@ -49,6 +49,8 @@ pub enum Request {
     Verify(Vec<(ThreadKey, u64)>),
     /// From a controller: copy to your own disk the chain of a thread that has no owner.
     Repair(Repair),
+    /// From a controller: do this in a user's store.
+    Store(Box<super::stores::StoreCall>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,6 +76,7 @@ impl Request {
                 | Self::Arrivals { .. }
                 | Self::Verify(_)
                 | Self::Repair(_)
+                | Self::Store(_)
         )
     }
 }
@@ -96,6 +99,7 @@ pub enum Reply {
     },
     /// The boot in which the copy was synced and read back, or why it was not.
     Repaired(Result<u64, String>),
+    Store(Result<super::stores::StoreReply, tidewater_model::objects::StoreError>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

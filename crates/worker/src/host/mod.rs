@@ -8,19 +8,25 @@ mod channel;
 mod file_cache;
 mod link_memory;
 mod memory;
+mod remote_inputs;
 
 pub use crate::checksums::{Checksums, ChecksumsBuilder};
 pub use crate::file_cache::{LEAST_ROOM_BYTES as LEAST_CACHE_ROOM_BYTES, most_kept_bytes};
 pub use crate::job_files::JobFile;
+pub use crate::remote_inputs::ranges::{
+    CachedRange, MOST_REQUESTS, RANGE_BYTES, RangeMap, RangeRequest,
+};
 pub use channel::{Backlogs, Receiver, Sender};
 pub use link_memory::LinkMemory;
 pub use memory::{Memory, Scan};
+pub use remote_inputs::{RangeChecksums, RemoteSetup};
 
 use crate::frame::Greeting;
 use crate::kernel::slice::{
     Slice, allowed_cores, set_cores, set_favoured, set_idle_class, set_slice,
 };
 use crate::kernel::{self, descriptors, lease_clock};
+use crate::remote_inputs::RemoteFiles;
 use crate::shared_page::SharedPage;
 use file_cache::CacheMemory;
 use parking_lot::Mutex;
@@ -44,6 +50,7 @@ pub struct Setup<'a> {
     pub program: &'a JobFile,
     /// One for each of the job's inputs, in their order.
     pub inputs: &'a [JobFile],
+    pub remote: Option<&'a RemoteSetup>,
     /// How many threads can run at once.
     pub runners: usize,
     /// Whether its kernel threads start with [`Slice::Short`].
@@ -113,6 +120,12 @@ impl Worker {
     }
 
     fn launch(setup: Setup, dirty_tracking: bool) -> io::Result<(Self, Sender, Receiver)> {
+        let (mut job, mut inputs) = (setup.job.clone(), setup.inputs.to_vec());
+        if let Some(remote) = setup.remote {
+            job.spec.inputs.push(RemoteFiles::as_input(&remote.inputs, &job.spec.inputs));
+            inputs.push(JobFile::default());
+        }
+        let setup = Setup { job: &job, ..setup };
         let (page, page_file) = SharedPage::create()?;
         let page = Arc::new(page);
         let unix = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
@@ -125,7 +138,8 @@ impl Worker {
         link_hatch.shutdown(std::net::Shutdown::Read)?;
         let has_userfault = crate::probe().userfault;
         let file_cache = CacheMemory::create(&setup, has_userfault)?;
-        let sent = [page_file.as_fd(), their_link_hatch.as_fd(), file_cache.as_fd()];
+        let mut sent = vec![page_file.as_fd(), their_link_hatch.as_fd(), file_cache.as_fd()];
+        sent.extend(setup.remote.iter().flat_map(|it| [it.slots.as_fd(), it.socket.as_fd()]));
         descriptors::send(&hatch, &sent)?;
         let mut child = Command::new(&setup.exe)
             .args(["worker", &setup.job.id.to_string()])
@@ -143,7 +157,8 @@ impl Worker {
             node_pid: std::process::id(),
             job: setup.job.clone(),
             program: setup.program.clone(),
-            inputs: setup.inputs.into(),
+            inputs,
+            remote_inputs: setup.remote.map_or_else(Vec::new, |remote| remote.inputs.to_vec()),
             runners: setup.runners.max(1),
             short_slices: setup.short_slices,
             cgroup: setup.cgroup,

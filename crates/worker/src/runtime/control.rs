@@ -49,6 +49,12 @@ impl Control {
                     self.courier.post(slot, Input::Timer);
                 }
             }
+            let remote = self.world.program.files.inputs.remote_files();
+            for id in remote.into_iter().flat_map(|remote| remote.take_woken()) {
+                if let Some(slot) = self.courier.find(id) {
+                    self.courier.post(slot, Input::RangeHasCome);
+                }
+            }
             self.finish_work();
             if readable {
                 self.read();

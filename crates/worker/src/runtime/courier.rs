@@ -259,7 +259,10 @@ impl Courier {
             self.world.queue.count_runnable(runnable, self.fx.now);
             if seat.blocked
                 && seat.thread().is_some_and(|it| {
-                    it.alarm().is_none() && !it.io.is_checkpointing() && !it.io.is_inlining()
+                    it.alarm().is_none()
+                        && !it.io.is_checkpointing()
+                        && !it.io.is_inlining()
+                        && !it.awaits_input()
                 })
             {
                 page.waits.fetch_add(1, Relaxed);

@@ -56,7 +56,10 @@ pub fn close_file_system() -> Result<(), Box<dyn Error>> {
 }
 
 /// Filters the system calls of every kernel thread in the process.
-pub fn close_system_calls(file_cache: &impl AsRawFd) -> Result<(), Box<dyn Error>> {
+pub fn close_system_calls(
+    file_cache: &impl AsRawFd,
+    ranges: Option<&impl AsRawFd>,
+) -> Result<(), Box<dyn Error>> {
     let masked = |arg, mask: i32, value: i32| {
         SeccompCondition::new(
             arg,
@@ -101,6 +104,9 @@ pub fn close_system_calls(file_cache: &impl AsRawFd) -> Result<(), Box<dyn Error
         (libc::SYS_prctl, one_of(0, -1, &[libc::PR_SET_TSC])?),
         (libc::SYS_tgkill, vec![SeccompRule::new(own_runner)?]),
     ]);
+    if let Some(ranges) = ranges {
+        rules.insert(libc::SYS_pread64, one_of(0, -1, &[ranges.as_raw_fd()])?);
+    }
     let refuse = SeccompAction::Errno(libc::EPERM as u32);
     let filter = SeccompFilter::new(rules, refuse, SeccompAction::Allow, TargetArch::x86_64)?;
     Ok(seccompiler::apply_filter_all_threads(&BpfProgram::try_from(filter)?)?)

@@ -74,6 +74,7 @@ pub enum Input {
         least_bytes: u64,
     },
     Timer,
+    RangeHasCome,
 }
 
 #[derive(Default)]
@@ -196,6 +197,7 @@ impl Seat {
             (Input::Command(command), _) => self.obey(id, command, world, fx),
             (Input::Note(note), _) => self.take_note(id, note, world, fx),
             (Input::Packet(packet), None) => return Some(packet),
+            (Input::RangeHasCome, _) => fx.wake = true,
             (_, None) => {}
             (Input::Packet(packet), Some(thread)) => thread.io.packet(packet, fx),
             (Input::Gone(peer), Some(thread)) => thread.io.gone(peer, fx),

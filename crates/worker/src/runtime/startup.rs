@@ -7,9 +7,10 @@ use super::control::{Control, node_is_gone};
 use super::direct::Links;
 use super::{World, pacer::Pacer, run_queue::RunQueue, runner::Runner, sandbox, uplink::Uplink};
 use crate::file_cache::FileCache;
-use crate::frame::{self, Greeting, HEADER_BYTES};
+use crate::frame::{self, Greeting};
 use crate::job_files::{self, JobFiles};
 use crate::kernel::{descriptors, tracker::Tracker};
+use crate::remote_inputs::RemoteFiles;
 use crate::shared_page::SharedPage;
 use crate::thread::Program;
 use crate::{Slice, cpu, probe, set_slice};
@@ -17,7 +18,7 @@ use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use std::os::fd::{AsFd, FromRawFd, OwnedFd};
 use std::os::unix::{net::UnixStream, process::CommandExt};
 use std::sync::atomic::Ordering::Relaxed;
-use std::{convert::Infallible, error::Error, fs::File, io::Read, sync::mpsc};
+use std::{convert::Infallible, error::Error, fs::File, sync::mpsc};
 use tidewater_protocol::wire::worker::MOST_LINKS;
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
@@ -42,11 +43,11 @@ fn start() -> Result<Infallible> {
     if let Some(missing) = probe::missing() {
         return Err(format!("this machine lacks {missing}").into());
     }
-    let (mut socket, hatch) = take_descriptors();
+    let (socket, hatch) = take_descriptors();
     let mut sent = descriptors::receive(&hatch)?.into_iter();
     let (page, link_hatch) = sent.next().zip(sent.next()).ok_or("it was sent no page")?;
     let page = &*Box::leak(Box::new(SharedPage::map(page)?));
-    let greeting = read_greeting(&mut socket)?;
+    let greeting: Greeting = frame::read(&socket)?;
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     if std::os::unix::process::parent_id() != greeting.node_pid {
         node_is_gone();
@@ -65,7 +66,10 @@ fn start() -> Result<Infallible> {
     let cache = sent.next().ok_or("it was sent no cache")?;
     let cache =
         FileCache::new(cache.into(), &greeting.job.spec.inputs, page, greeting.has_userfault)?;
-    let files = JobFiles::open(&greeting.program, &greeting.job, &greeting.inputs, cache)?;
+    let remote = sent.next().zip(sent.next()).map(|(slots, node)| {
+        &*Box::leak(Box::new(RemoteFiles::new(greeting.remote_inputs, slots.into(), node.into())))
+    });
+    let files = JobFiles::open(&greeting.program, &greeting.job, &greeting.inputs, remote, cache)?;
     let world = &*Box::leak(Box::new(World {
         program: Program { job: greeting.job, files, page, templates: Default::default() },
         tracker,
@@ -88,11 +92,12 @@ fn start() -> Result<Infallible> {
     sandbox::close_file_system()?;
     start_runners(world, greeting.runners)
         .and_then(|()| start_acknowledger(&world.program.files))
+        .and_then(|()| start_range_receiver(world))
         .inspect_err(|_| page.lacks_runners.store(true, Relaxed))?;
     // Or it could hoard the sockets of links that have been closed.
     let descriptors = Some(4 * MOST_LINKS as u64);
     setrlimit(Resource::Nofile, Rlimit { current: descriptors, maximum: descriptors })?;
-    sandbox::close_system_calls(&world.program.files.cache().memory)?;
+    sandbox::close_system_calls(&world.program.files.cache().memory, remote.map(|it| &it.slots))?;
     Control::new(world).run()
 }
 
@@ -119,14 +124,6 @@ fn take_descriptors() -> (UnixStream, OwnedFd) {
         libc::syscall(libc::SYS_close_range, 3u64, u64::from(u32::MAX), 0u64);
         (UnixStream::from_raw_fd(0), OwnedFd::from_raw_fd(1))
     }
-}
-
-fn read_greeting(socket: &mut UnixStream) -> Result<Greeting> {
-    let mut header = [0; HEADER_BYTES];
-    socket.read_exact(&mut header)?;
-    let mut body = vec![0; frame::body_len(&header).expect("the header is whole")];
-    socket.read_exact(&mut body)?;
-    Ok(postcard::from_bytes(&body)?)
 }
 
 fn tune_process() -> Result<()> {
@@ -165,11 +162,27 @@ fn start_acknowledger(files: &'static JobFiles) -> Result<()> {
     let Some(faults) = files.inputs.image.as_ref().and(files.cache().faults()) else {
         return Ok(());
     };
+    keep_repeating("acknowledger", || {
+        faults.acknowledge_move().expect("the worker's own userfaultfd can be read");
+    })
+}
+
+/// Any other kernel thread may be waiting for a range, so none of them could hear that it has come.
+fn start_range_receiver(world: &'static World) -> Result<()> {
+    let Some(remote) = world.program.files.inputs.remote_files() else { return Ok(()) };
+    keep_repeating("ranges", || {
+        if remote.receive().unwrap_or_else(|_| node_is_gone()) {
+            world.uplink.ring_control();
+        }
+    })
+}
+
+fn keep_repeating(name: &str, step: impl Fn() + Send + 'static) -> Result<()> {
     let (ready, is_ready) = mpsc::channel::<Infallible>();
-    std::thread::Builder::new().name("acknowledger".into()).spawn(move || {
+    std::thread::Builder::new().name(name.into()).spawn(move || {
         drop(ready);
         loop {
-            faults.acknowledge_move().expect("the worker's own userfaultfd can be read");
+            step();
         }
     })?;
     let Err(mpsc::RecvError) = is_ready.recv();

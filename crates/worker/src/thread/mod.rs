@@ -64,6 +64,8 @@ pub struct Thread {
     spare_extents: Vec<Extent>,
     prelude: Option<Box<template::Prelude>>,
     stalls: Stalls,
+    /// Set while it waits for a range of a remote input, to how much its call has read.
+    remote_wait: Option<u64>,
     spins: linux::SpinDetector,
     /// Work reported since it was last collected.
     pub progress: u64,
@@ -264,6 +266,7 @@ impl Thread {
             executable: None,
             spare_extents,
             stalls,
+            remote_wait: None,
             spins,
             progress: 0,
         };
@@ -342,7 +345,12 @@ impl Thread {
 
     /// How long it has left to sleep, if it is asleep.
     pub fn alarm(&self) -> Option<Duration> {
-        self.sleep_left().filter(|_| !self.is_parked() && !self.io.is_stopped())
+        self.sleep_left()
+            .filter(|_| !self.is_parked() && !self.awaits_input() && !self.io.is_stopped())
+    }
+
+    pub fn awaits_input(&self) -> bool {
+        self.remote_wait.is_some()
     }
 
     pub fn add_cpu_time(&mut self, time: Duration) {
@@ -411,6 +419,7 @@ impl Thread {
             _ if self.is_parked() => return Err(Stop::Blocked),
             Next::Resume => return Ok(true),
             Next::AwaitPage(address) => {
+                self.load_remote_page(address)?;
                 self.state.next = Next::Resume;
                 self.require(address, 1)?;
             }

@@ -59,6 +59,7 @@ impl Thief {
             memory_cap_bytes: None,
             checkpoint_every: None,
             recovery: None,
+            has_remote_inputs: false,
         };
         let (id, tenant) = (scene.bystander, TenantId::default());
         let cpu = CpuNeed::Kind(tidewater_worker::probe().cpu.kind);

@@ -365,7 +365,7 @@ impl Thread {
 
     pub(super) fn node_len(&self, node: &Node) -> u64 {
         match node {
-            Node::Input(nth) => self.program.files.inputs.contents(*nth).len() as u64,
+            Node::Input(nth) => self.program.files.inputs.len(*nth),
             Node::Written(file) => self.state.process.tree.contents[file].len,
             Node::Link { target, .. } => target.len() as u64,
             _ => 0,

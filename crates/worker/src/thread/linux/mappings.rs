@@ -109,6 +109,7 @@ impl Thread {
                 }
             }
         }
+        self.require_remote(&source, 0)?;
         let code = self.shared_code(&source).filter(|_| !access.charged);
         match source {
             Node::Zero => {}

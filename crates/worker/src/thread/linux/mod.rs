@@ -33,6 +33,7 @@ mod preemption;
 mod proc_files;
 mod processes;
 mod receiving;
+mod remote_reads;
 mod robust_mutexes;
 mod shared_mappings;
 mod signals;

@@ -3,6 +3,7 @@
 
 use super::files::OpenFile;
 use super::{Args, fail, tree::Node};
+use crate::remote_inputs::ranges::RANGE_BYTES;
 use crate::thread::{Outcome, Stop, Thread};
 use libc::{O_ACCMODE, O_NONBLOCK};
 use std::ops::Range;
@@ -147,9 +148,17 @@ impl Thread {
     }
 
     /// The addresses of the file's bytes from `start` on, as far as they lie together.
-    fn piece_of_file(&self, node: &Node, start: u64) -> Outcome<Range<u64>> {
+    fn piece_of_file(&mut self, node: &Node, start: u64) -> Outcome<Range<u64>> {
         let len = self.node_len(node);
         let (base, piece) = match node {
+            Node::Input(nth) if start < len && self.as_remote(node).is_some() => {
+                let pages = self.program.files.inputs.range(*nth);
+                if pages.is_empty() {
+                    return fail(libc::EINVAL);
+                }
+                self.require_remote(node, start)?;
+                (pages.start, start..len.min((start + 1).next_multiple_of(RANGE_BYTES)))
+            }
             Node::Input(nth) => (self.program.files.inputs.range(*nth).start, start.min(len)..len),
             Node::Written(file) => {
                 let first = self.state.process.tree.contents[file].pieces(start..len).next();

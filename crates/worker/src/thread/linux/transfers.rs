@@ -83,8 +83,12 @@ impl Thread {
             return self.read_object(id, flags, limit(buffers, LARGEST_TRANSFER_BYTES), fx);
         }
         let mut done = 0;
-        for [address, len] in limit(buffers, LARGEST_TRANSFER_BYTES) {
-            done += self.read_node(&node, start.saturating_add(done), address, len)?;
+        if let Some(remote) = self.as_remote(&node) {
+            done = self.read_remote(remote, start, limit(buffers, LARGEST_TRANSFER_BYTES))?;
+        } else {
+            for [address, len] in limit(buffers, LARGEST_TRANSFER_BYTES) {
+                done += self.read_node(&node, start.saturating_add(done), address, len)?;
+            }
         }
         if at.is_none() {
             self.open_file(descriptor)?.position += done;
@@ -118,10 +122,8 @@ impl Thread {
                     .and(Ok(len))?);
             }
             Node::Input(nth) => {
-                let inputs = &self.program.files.inputs;
-                let part = &inputs.contents(*nth)[range.start as usize..range.end as usize];
-                let target = self.space.bytes_mut(address, part.len() as u64)?;
-                inputs.copy_or_die(part, target);
+                let target = self.space.bytes_mut(address, range.end - range.start)?;
+                self.program.files.inputs.read(*nth, range.start, target);
             }
             Node::Written(file) => {
                 for (block, piece) in self.state.process.tree.contents[file].pieces(range.clone()) {
@@ -151,10 +153,8 @@ impl Thread {
         let range = range.start.min(size)..range.end.min(size);
         match node {
             Node::Input(nth) => {
-                let inputs = &self.program.files.inputs;
-                let part = &inputs.contents(*nth)[range.start as usize..range.end as usize];
-                copy.resize(part.len(), 0);
-                inputs.copy_or_die(part, &mut copy);
+                copy.resize((range.end - range.start) as usize, 0);
+                self.program.files.inputs.read(*nth, range.start, &mut copy);
             }
             Node::Written(file) => {
                 for (block, piece) in self.state.process.tree.contents[file].pieces(range) {

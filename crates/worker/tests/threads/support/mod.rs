@@ -33,6 +33,7 @@ impl Plan {
             tidewater_worker::program::inspect(&std::fs::read(&program).unwrap()).unwrap();
         let spec = JobSpec {
             recovery: Default::default(),
+            has_remote_inputs: false,
             name: "program".into(),
             program: Digest([0; 32]),
             args: args.iter().map(|arg| arg.to_string()).collect(),
@@ -78,6 +79,7 @@ impl Plan {
         let (program, inputs) = (file(&self.program), Vec::from_iter(self.inputs.iter().map(file)));
         let workers = [0, 1].map(|place| {
             let setup = Setup {
+                remote: None,
                 exe: env!("CARGO_BIN_EXE_tidewater-worker").into(),
                 job: &self.job,
                 program: &program,

@@ -1,0 +1,144 @@
+//! Jobs that use S3 or shared folders: what they may name, what they read there, and what goes wrong.
+//!
+//! Invariant: no node hears of a listing before it is durable, and a listing never changes. So all of a job's
+//! threads and replays read the same versions.
+
+use super::State;
+use crate::error::{Error, Result};
+use crate::records::{JobStores, Key};
+use rand::seq::IteratorRandom;
+use std::collections::{BTreeMap, BTreeSet};
+use std::{sync::Arc, time::Duration};
+use tidewater_model::objects::{AllowedStore, RemoteInput, StoreError};
+use tidewater_model::{JobId, TenantId};
+use tidewater_protocol::directory::Outcome;
+use tidewater_protocol::ending::Event;
+use tidewater_protocol::wire::control::Reply;
+
+/// Trouble that lasts is told again well within this.
+const TROUBLE_SHOWN_FOR: Duration = Duration::from_secs(6);
+
+#[derive(Default)]
+pub(super) struct Stores {
+    jobs: BTreeMap<JobId, Arc<JobStores>>,
+    /// What this leader has begun, or is about to.
+    begun: BTreeSet<(JobId, StoreWork)>,
+    due: Vec<(JobId, StoreWork)>,
+    /// Why each job's store was last unavailable, and when.
+    troubles: BTreeMap<JobId, (String, Duration)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum StoreWork {
+    List,
+}
+
+impl Stores {
+    pub fn inherit(&mut self, job: JobId, stores: JobStores) {
+        self.jobs.insert(job, stores.into());
+    }
+
+    pub fn record_bytes(&self, counts: impl Fn(TenantId) -> bool) -> u64 {
+        self.jobs.values().filter(|it| counts(it.tenant)).map(|it| it.record_bytes()).sum()
+    }
+
+    fn begin(&mut self, job: JobId, work: StoreWork) {
+        if self.begun.insert((job, work)) {
+            self.due.push((job, work));
+        }
+    }
+}
+
+impl State {
+    pub fn allowed_stores(&self, tenant: TenantId) -> Vec<AllowedStore> {
+        self.tenants.get(&tenant).map_or_else(Vec::new, |tenant| tenant.stores.clone())
+    }
+
+    pub(super) fn save_stores(&mut self, job: JobId, stores: JobStores) {
+        self.writes.put(Key::Stores(job), &stores);
+        self.stores.inherit(job, stores);
+    }
+
+    pub(super) fn forget_stores(&mut self, job: JobId) {
+        self.stores.troubles.remove(&job);
+        self.stores.begun.remove(&(job, StoreWork::List));
+        if self.stores.jobs.remove(&job).is_some() {
+            self.writes.delete(Key::Stores(job));
+        }
+    }
+
+    /// The job whose record it is, and that record, unless `job` has ended.
+    fn stores_of(&self, job: JobId) -> Option<(JobId, Arc<JobStores>)> {
+        let owner = self
+            .jobs
+            .get(&job)
+            .filter(|it| it.history.end.is_none())?
+            .submission
+            .job
+            .reference()
+            .job;
+        Some((owner, self.stores.jobs.get(&owner)?.clone()))
+    }
+
+    /// Inputs that were not listed at submission are listed when a node first needs them.
+    pub fn remote_inputs(&mut self, sender: &str, job: JobId) -> Result<Reply> {
+        self.check_session(sender)?;
+        let not_yet = || Error::Unavailable(format!("job {job} has no list of remote inputs"));
+        let (owner, stores) = self.stores_of(job).ok_or_else(not_yet)?;
+        if stores.listed.is_none() {
+            self.stores.begin(owner, StoreWork::List);
+        }
+        Ok(Reply::RemoteInputs(stores.access.clone(), stores.listed.clone().ok_or_else(not_yet)?))
+    }
+
+    pub fn check_session(&self, sender: &str) -> Result<()> {
+        let seat = self.node_names.get(sender).and_then(|id| self.nodes.get(id)?.seat());
+        seat.map(drop).ok_or_else(|| Error::Unavailable(format!("{sender} has no session")))
+    }
+
+    pub fn record_listing(&mut self, job: JobId, listed: Arc<[RemoteInput]>) {
+        if let Some((_, stores)) = self.stores_of(job) {
+            self.stores.troubles.remove(&job);
+            self.save_stores(
+                job,
+                JobStores { listed: Some(listed), ..Arc::unwrap_or_clone(stores) },
+            );
+        }
+    }
+
+    pub fn has_store_work(&self) -> bool {
+        !self.stores.due.is_empty()
+    }
+
+    pub fn take_store_work(&mut self) -> Vec<(JobId, Arc<JobStores>, StoreWork)> {
+        let due = std::mem::take(&mut self.stores.due).into_iter();
+        due.filter_map(|(job, work)| Some((job, self.stores_of(job)?.1, work))).collect()
+    }
+
+    pub fn any_node_for_stores(&self) -> Option<String> {
+        let up = self.nodes.values().filter(|node| node.seat().is_some());
+        let usable = up.clone().filter(|node| node.is_usable()).choose(&mut rand::rng());
+        Some(usable.or_else(|| up.choose(&mut rand::rng()))?.member.spec.contact())
+    }
+
+    /// Says whether the job still needs its store.
+    pub fn note_store_trouble(&mut self, job: JobId, why: &str) -> bool {
+        let Some((owner, _)) = self.stores_of(job) else { return false };
+        self.stores.troubles.extend([job, owner].map(|it| (it, (why.into(), self.now))));
+        true
+    }
+
+    pub fn on_store_error(&mut self, job: JobId, error: StoreError) {
+        match error {
+            _ if self.stores_of(job).is_none() => {}
+            StoreError::Unavailable(why) => _ = self.note_store_trouble(job, &why),
+            error => self.step_ending(job, &Event::Abort(Outcome::Broken(error.to_string()))),
+        }
+    }
+
+    pub(super) fn store_trouble(&self, job: JobId) -> Option<String> {
+        let (why, at) = self.stores.troubles.get(&job)?;
+        (self.now < *at + TROUBLE_SHOWN_FOR)
+            .then(|| format!("its store is being tried again: {why}"))
+    }
+}

@@ -1,0 +1,33 @@
+# Stores
+
+## The problem
+
+Every input was stored whole on the controllers and on each node, and results could only be fetched through a controller. One genome's
+reads take about 100 GB, and they already lie in S3 or on a shared file system.
+
+## Reading
+
+Only the chosen designs were built. The others were rejected by argument.
+
+| question | chosen | rejected |
+|---|---|---|
+| Who lists the inputs? | A node, for the leader, which records the versions before any node sees them. | The client may not see a shared folder, and a job that waits for another reads what does not exist yet. |
+| Where are the credentials? | In a record of their own, which a node asks for. | `Job` goes to every worker. |
+| How does a range reach a worker? | The node writes it to a slot of a file that the worker can read, and sends checksums. | Writing into the worker's cache in memory needs userfaultfd, and would fill that cache with a stream. |
+| How is a slot taken back? | Unasked. A stale slot fails its checksums, as a damaged one does, and the worker asks again. | Pins would let a worker hold the disk. |
+| What is evicted? | A range that was asked for once and read to its end, and then the oldest. An index is therefore fetched at most twice. | Plain LRU would write every stream to the disk, and push the index out. |
+| How far ahead? | The window doubles whenever the reader has to wait, up to 60 MiB. | A fixed window is too small for a fast reader, or is fetched in vain at each move of a slow one. |
+| Over which socket? | One of its own, with a kernel thread at the worker's end. | A call can meet an absent page of a mapping half-way through, and must then wait in place. |
+| Shared folders | `cap-std`, which resolves each path beneath the folder as it opens it. | `object_store`'s backend follows links anywhere. Checking a path first is a race. |
+| A store that is down | The job waits, and says why. | A time limit would throw away 39 hours for an outage of minutes. |
+
+## What real servers do
+
+- rclone 1.73 answers a request for a range with 200, which `object_store` refuses, and ignores `If-Match`. So a reply with a `Content-Range` counts as partial, and
+  every reply's ETag is compared.
+- SeaweedFS 4.18 takes eight ports, and failed an upload that began just after it had started, two times of two. rclone starts at once, so the tests use that.
+  Debian 12's is too old to serve S3.
+
+## What failed
+
+Every worker with a remote input died in silence. `UnixStream` reads with `recv`, which the sandbox refuses, and the worker took that for its node's death.

@@ -1,0 +1,55 @@
+#!/usr/bin/env python3
+"""A store that is slow, throttles, cuts replies or is down costs time. One that refuses fails the job clearly."""
+import time
+
+from stores_rig import (
+    CHANCE,
+    MIB,
+    Cluster,
+    Proxy,
+    S3Server,
+    allowing,
+    await_reason,
+    demand,
+    ending,
+    error_reply,
+    expect,
+    verdict,
+)
+
+server = S3Server()
+proxy, right = Proxy(server), server.put("data", CHANCE.randbytes(40 * MIB)) + "  data\n"
+SUM = ["--input=s3://bucket/data", "--checkpoint-every=1s", "md5sum", "--", "data"]
+
+
+def answer_reads(status: int, code: str, part: float = 1) -> None:
+    proxy.behave()
+    proxy.on_request = lambda head: error_reply(status, code) if head.startswith("GET") and CHANCE.random() < part else None
+
+
+with allowing(Cluster(), proxy.endpoint) as cluster:
+    for on_reply in (lambda *_: not time.sleep(0.02)), (lambda _, piece: CHANCE.random() > len(piece) / (6 * MIB)):
+        proxy.on_reply = on_reply
+        expect(cluster, SUM, 0, right)
+    for status, code in (503, "SlowDown"), (500, "InternalError"), (429, ""):
+        answer_reads(status, code, 0.5)
+        expect(cluster, SUM, 0, right)
+
+    answer_reads(503, "SlowDown")
+    job, cancelled = cluster.detach(*SUM), cluster.detach(*SUM)
+    await_reason(cluster, job, "SlowDown")
+    server.stop()
+    proxy.behave()
+    expect(cluster, SUM, 125, err="cannot read an input: s3://bucket/data")
+    expect(cluster, ["echo", "--", "others run"], 0, "others run\n")
+    for node in cluster.nodes:
+        demand(cluster.call("move", job, "--to", node, limit=20)[0] == 0, "a thread that waits for its store cannot be moved")
+    cluster.call("cancel", cancelled)
+    ending(cluster, cancelled, 130)
+    server.start()
+    ending(cluster, job, 0, right)
+
+    answer_reads(403, "AccessDenied")
+    expect(cluster, SUM, 125, err="403 Forbidden (AccessDenied)")
+    demand(not any("will be restored" in cluster.log(node) for node in cluster.nodes), "a worker was lost")
+verdict(True, "every job gave the right answer, or a clear error")
