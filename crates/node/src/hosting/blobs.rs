@@ -3,9 +3,9 @@
 //! The leader names another node to fetch each from. If that fails in any way, the controllers
 //! serve it.
 //!
-//! Invariant: a job begins to use a file only after a check that began after the job asked for it.
-//! Its pages may be read from disk again, so the job's workers get checksums of its blocks. It is also
-//! checked from time to time while it is in use.
+//! Invariant: a job's workers check each block that they read, by checksums that were made from a whole
+//! copy. So a start need not read a file that has been checked once. It is checked again from time to
+//! time while it is in use, and when a worker dies.
 
 use crate::Node;
 use crate::control::controllers::RETRY;
@@ -85,13 +85,14 @@ impl Library {
         self.found_damage_at.lock().is_some_and(|at| at.elapsed() < SUSPECTED_FOR)
     }
 
-    /// Keeps trying until it has them all.
-    pub async fn fetch(&self, node: &Node, job: &Job) -> Files {
-        let (spec, asked_at) = (&job.spec, Instant::now());
+    /// Keeps trying until it has them all. Those that are `doubted` are read back first.
+    pub async fn fetch(&self, node: &Node, job: &Job, doubted: bool) -> Files {
+        let spec = &job.spec;
+        let doubted_at = (doubted || self.has_found_damage_lately()).then(Instant::now);
         let inputs = spec.inputs.iter().map(|input| (input.digest, input.bytes));
         let blobs = std::iter::once((spec.program, 0)).chain(inputs);
         let borrowing: Vec<_> =
-            blobs.map(|(digest, bytes)| self.borrow(node, digest, bytes, asked_at)).collect();
+            blobs.map(|(digest, bytes)| self.borrow(node, digest, bytes, doubted_at)).collect();
         let (_loans, mut inputs): (_, Vec<_>) =
             stream::iter(borrowing).buffered(FILES_AT_ONCE).unzip().await;
         let remote =
@@ -104,18 +105,19 @@ impl Library {
         loans.entry(digest).or_insert_with(|| (Loan::default(), Instant::now())).0.clone()
     }
 
-    /// Returns once the blob has been whole at some time since `since`.
+    /// Returns once the blob is on disk, and has been seen whole since it was last doubted.
     async fn borrow(
         &self,
         node: &Node,
         digest: Digest,
         least_bytes: u64,
-        since: Instant,
+        doubted_at: Option<Instant>,
     ) -> (Loan, JobFile) {
         let loan = self.loan(digest);
         let mut checked = loan.lock().await;
         let began = Instant::now();
-        if checked.at < Some(since) && !self.read_back(digest, &mut checked).await {
+        let is_trusted = checked.at > doubted_at && self.blobs.path(digest).exists();
+        if !is_trusted && !self.read_back(digest, &mut checked).await {
             let checksums = self.copy_from_anywhere(node, digest, least_bytes).await;
             *checked = Checked { at: Some(began), checksums };
         }

@@ -66,7 +66,7 @@ impl Drop for Hosted {
     }
 }
 
-fn fetch_files(node: Arc<Node>, session: Handle, job: Arc<Job>) -> AbortHandle {
+fn fetch_files(node: Arc<Node>, session: Handle, job: Arc<Job>, doubted: bool) -> AbortHandle {
     let fetch = async move {
         let id = job.id;
         let give_back_while_hung = async {
@@ -77,7 +77,7 @@ fn fetch_files(node: Arc<Node>, session: Handle, job: Arc<Job>) -> AbortHandle {
             }
         };
         tokio::select! {
-            files = node.library.fetch(&node, &job) => {
+            files = node.library.fetch(&node, &job, doubted) => {
                 session.post(move |session| session.on_files(id, files))
             }
             () = give_back_while_hung => {}
@@ -90,7 +90,7 @@ impl Session {
     pub fn host(&mut self, job: &Job) -> &mut Hosted {
         self.jobs.entry(job.id).or_insert_with(|| {
             let job = Arc::new(job.clone());
-            let fetch = fetch_files(self.node.clone(), self.handle.clone(), job.clone());
+            let fetch = fetch_files(self.node.clone(), self.handle.clone(), job.clone(), false);
             let input_bytes: u64 = job.spec.inputs.iter().map(|input| input.bytes).sum();
             Hosted {
                 offer_timeout: OFFER_TIMEOUT
@@ -139,7 +139,7 @@ impl Session {
         let (node, session) = (self.node.clone(), self.handle.clone());
         let hosted = self.hosted(job);
         if hosted.files.take().is_some() {
-            hosted.fetch = fetch_files(node, session, hosted.job.clone());
+            hosted.fetch = fetch_files(node, session, hosted.job.clone(), true);
         }
     }
 
