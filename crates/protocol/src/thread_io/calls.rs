@@ -122,11 +122,6 @@ impl ThreadIo {
         })
     }
 
-    /// Whether the thread is in that call, so that it waits for disks and not for other threads.
-    pub fn is_checkpointing(&self) -> bool {
-        self.saves.is_in_call()
-    }
-
     /// Returns how many bytes were taken, which depends on their number alone.
     pub fn try_write(&mut self, stream: &Stream, bytes: &[u8], fx: &mut Effects) -> Poll<usize> {
         let bytes = &bytes[..bytes.len().min(LARGEST_WRITE_BYTES as usize)];

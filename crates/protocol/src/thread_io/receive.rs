@@ -199,6 +199,11 @@ impl ThreadIo {
             .is_some_and(|wait| is_it(wait) && (wait.deadline.is_none() || wait.ends_at_stall))
     }
 
+    /// Whether it is in a send or a receive. Any other wait, as for pages or memory, is for its node.
+    pub fn is_blocked_on_mail(&self) -> bool {
+        self.sending || self.wait.is_some()
+    }
+
     /// Whether the thread is blocked in a receive that nothing but another thread can end.
     pub(super) fn waits_for_ever(&self) -> bool {
         self.wait.as_ref().is_some_and(|wait| wait.deadline.is_none()) && !self.wait_is_over()

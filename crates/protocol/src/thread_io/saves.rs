@@ -64,10 +64,6 @@ impl Saves {
         self.call == Call::Confirmed
     }
 
-    pub fn is_in_call(&self) -> bool {
-        self.call != Call::None
-    }
-
     /// The thread's `checkpoint()`. Returns whether it is done.
     pub fn call(&mut self, events: &mut Vec<Event>) -> bool {
         match self.call {

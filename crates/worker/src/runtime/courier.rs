@@ -259,10 +259,7 @@ impl Courier {
             self.world.queue.count_runnable(runnable, self.fx.now);
             if seat.blocked
                 && seat.thread().is_some_and(|it| {
-                    it.alarm().is_none()
-                        && !it.io.is_checkpointing()
-                        && !it.io.is_inlining()
-                        && !it.awaits_input()
+                    it.io.is_blocked_on_mail() && it.alarm().is_none() && !it.io.is_inlining()
                 })
             {
                 page.waits.fetch_add(1, Relaxed);

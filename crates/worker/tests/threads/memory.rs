@@ -8,6 +8,14 @@ use tidewater_model::{EXTENT_SPACE, PAGE_BYTES, ThreadId};
 const MIB: u64 = 1 << 20;
 
 #[tokio::test]
+async fn waits_for_memory_are_not_counted_as_waits_for_other_threads() {
+    let mut rig = Plan::new(c("behave"), &["breathe", "400"]).start();
+    rig.until(|rig| rig.first().text().contains("grown")).await;
+    assert!(rig.first().needs > 0);
+    assert_eq!(rig.worker(0).load().waits, 0);
+}
+
+#[tokio::test]
 async fn a_heap_outgrows_its_home_and_asks_rarely() {
     let mut rig = Plan::new(c("behave"), &["breathe", "400"]).start();
     rig.until(|rig| rig.first().text().contains("grown")).await;
