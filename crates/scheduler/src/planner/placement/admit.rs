@@ -72,6 +72,7 @@ fn place_together(layout: &mut Layout, like: &Lot, each: &Load, mut left: u64) -
 
 /// Puts all the threads on one node, if any has room. Returns how many are left.
 fn place_whole(layout: &mut Layout, like: &Lot, each: &Load, threads: u64) -> u64 {
+    layout.overlook_split_jobs(layout.survey.jobs[like.job].tenant);
     let crowding = |at| layout.crowding(like, each, at, threads as f64);
     let at = least(layout.sites(), crowding, |at| layout.room(like, at) >= threads);
     at.inspect(|&at| layout.admit(like, each, at, threads)).map_or(threads, |_| 0)

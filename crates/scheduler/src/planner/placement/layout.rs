@@ -241,6 +241,18 @@ impl Layout {
         }
     }
 
+    /// Leaves out the tenant's small coupled jobs that lie on several nodes. Those run at the pace of the slowest
+    /// and keep none of them busy, so its whole jobs must cover all its nodes by themselves.
+    pub(super) fn overlook_split_jobs(&mut self, tenant: usize) {
+        for &index in &self.lots_of[tenant] {
+            let (lot, job) = (&self.survey.lots[index], self.job_of(index));
+            if job.coupled && !job.rigid && job.nodes > 1 {
+                self.loads[lot.at].due -= lot.threads as f64 * self.each[index].due;
+                self.each[index].due = 0.0;
+            }
+        }
+    }
+
     pub(super) fn sites(&self) -> Range<usize> {
         0..self.loads.len()
     }
