@@ -6,7 +6,7 @@
 
 use crate::chain::{Append, Save, Stamp};
 use crate::entry::{Entry, Holder, Op};
-use crate::job_recovery::Member;
+use crate::job_recovery::{Member, Mode};
 use serde::{Deserialize, Serialize};
 use tidewater_model::Epoch;
 
@@ -226,6 +226,16 @@ impl Keeper {
         (self.saving, self.keeps_base) = (Some(stamp), false);
         let base = Some(self.history.base).filter(|base| !base.is_birth());
         Save { epoch, stamp, base, log_from: 0, keep: None }
+    }
+
+    /// Lets the rank's birth be its part of the cut at which its job comes to recover as a whole, if it has
+    /// never been saved. Its senders have then kept all their mail for it, and its holders all its log.
+    pub fn join_cut_by_birth(&mut self, member: &Member) {
+        let history = &mut self.history;
+        let is_unsaved = history.attempts == 0 && !history.broken;
+        if member.job.mode == Mode::Joining && history.owes_cut(member) && is_unsaved {
+            history.cut = member.job.cut;
+        }
     }
 
     /// Makes the save that has just begun this rank's part of its job's newest cut.

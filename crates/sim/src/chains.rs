@@ -219,6 +219,9 @@ impl World {
             session.roster.choose(key(thread), session.seat.node, current, None, &retreat, |_| true)
         };
         let member = entry.as_ref().and_then(Entry::member_in_cuts);
+        if let Some(member) = member.filter(|_| settled && !copy.writes.wanted) {
+            keeper.join_cut_by_birth(member);
+        }
         let is_due = match member {
             Some(member) => keeper.history().owes_cut(member),
             None => copy.writes.wanted || keeper.must_save(),

@@ -37,6 +37,8 @@ pub struct Coverage {
     /// Runs in which a job came to recover as a whole, and in which it went back.
     pub joined: u64,
     pub left: u64,
+    /// Ranks of such jobs that went back to their births.
+    pub rebirths: u64,
     /// How often a thread was seen to be suspended.
     pub suspensions: u64,
 }
@@ -47,6 +49,7 @@ impl std::ops::Add for Coverage {
     fn add(self, other: Self) -> Self {
         Self {
             faults: self.faults + other.faults,
+            rebirths: self.rebirths + other.rebirths,
             moves: self.moves + other.moves,
             warm_moves: self.warm_moves + other.warm_moves,
             stolen: self.stolen + other.stolen,

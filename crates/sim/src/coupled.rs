@@ -47,6 +47,9 @@ impl World {
             *errand = None;
             self.session(at).admit(thread).copy = None;
             self.checker.coverage.rollbacks += 1;
+            self.checker.coverage.rebirths += u64::from(
+                member.is_some_and(|it| it.job.committed_cut > 0 && it.committed.stamp.is_birth()),
+            );
             return self.session(at).petition(thread, petition);
         }
         for report in duties.reports {

@@ -123,6 +123,7 @@ fn every_promise_holds_while_a_job_changes_its_kind_of_recovery() {
     let all = (0..SEEDS).into_par_iter().map(run).reduce(Coverage::default, |a, b| a + b);
     let counts = [all.joined, all.left, all.rollbacks];
     assert!(counts.iter().all(|count| *count > SEEDS / 4), "too little happens: {all:?}");
+    assert!(all.rebirths > SEEDS / 100, "too few ranks join by their births: {all:?}");
 }
 
 #[test]

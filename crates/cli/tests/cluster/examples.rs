@@ -4,7 +4,7 @@ use crate::support::{TestCluster, launch, programs::repository, until};
 use std::{fs, path::Path, process::Command, time::Duration};
 use tidewater_client::Launch;
 use tidewater_local::build;
-use tidewater_model::JobId;
+use tidewater_model::{JobId, Recovery};
 
 /// A job, and what the same program did as one ordinary process.
 struct Example {
@@ -25,9 +25,14 @@ fn natively(cluster: &TestCluster, program: &Path, args: &str) -> String {
 
 impl Example {
     fn seismic(cluster: &TestCluster) -> Self {
+        Self::seismic_of(cluster, 1500, 4000)
+    }
+
+    fn seismic_of(cluster: &TestCluster, height: u64, steps: u64) -> Self {
         let program = build::binary(&repository().join("examples"), "seismic").unwrap();
-        let args = "--seed 5 --width 200 --height 1500 --steps 4000 --image wave.png";
-        Self::new(cluster, &program, args, "wave.png", 200 * 1500 * 4000)
+        let args =
+            format!("--seed 5 --width 200 --height {height} --steps {steps} --image wave.png");
+        Self::new(cluster, &program, &args, "wave.png", 200 * height * steps)
     }
 
     fn align(cluster: &TestCluster) -> Self {
@@ -109,6 +114,23 @@ fn align_is_right_while_moved() {
 #[test]
 fn seismic_is_right_when_a_node_is_killed() {
     is_right_when_a_node_is_killed(Example::seismic);
+}
+
+#[test]
+fn a_young_job_comes_to_recover_as_a_whole_with_no_checkpoint_and_survives_a_crash() {
+    let cluster =
+        TestCluster::with(3, |layout| layout.nodes.iter_mut().for_each(|node| node.cpus = 0.1));
+    // Its ranks are so large that the mail which they keep calls for no checkpoint.
+    let mut example = Example::seismic_of(&cluster, 30_000, 150);
+    example.launch.checkpoint_every = None;
+    let job = cluster.submit(&example.launch);
+    until("it has changed over", || cluster.alive(job).recovery == Recovery::Job);
+    let threads = cluster.client().threads(job).unwrap();
+    assert!(threads.iter().any(|it| it.checkpoint_age_s.is_none()), "{threads:?}");
+    cluster.kill(threads[0].node.as_ref().unwrap()).unwrap();
+
+    example.check(&cluster, job);
+    assert!(cluster.threads_restored() >= example.launch.ranks);
 }
 
 #[test]

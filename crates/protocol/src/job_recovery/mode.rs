@@ -11,6 +11,7 @@
 //!
 //! In `Joining` and `Leaving` the ranks obey the rules of both kinds: they keep their mail and wait
 //! for their logs, and they are saved only for cuts. A loss is recovered by the old kind.
+//! A rank that has never been saved joins by its birth, so a young job changes over with no checkpoint.
 //!
 //! Invariant: the kind changes only when a cut is committed that was announced in such a stage. The
 //! job's state is then valid for either kind, so ranks may hear of the change at different times.

@@ -144,6 +144,9 @@ impl ThreadIo {
         }
         fx.wake |= coupling.awaits_commit();
         coupling.committed_cut = job.committed_cut;
+        // Its part of that cut may be its birth.
+        coupling.captured_cut = coupling.captured_cut.max(job.committed_cut);
+        coupling.saved_cut = coupling.saved_cut.max(job.committed_cut);
         if is_first {
             // What it sent before it knew its incarnation was dropped.
             self.inbox.announce(&mut fx.post(self.identity));

@@ -213,10 +213,13 @@ impl Session {
             let holders = copy.keeper.holders();
             copy.saving.want(holders.iter().any(|it| self.roster.is_draining(it.node)));
         }
-        if let Some(member) = thread.entry.as_ref().and_then(Entry::member_in_cuts)
-            && copy.keeper.history().owes_cut(member)
-        {
-            copy.saving.want(member.job.is_urgent);
+        if let Some(member) = thread.entry.as_ref().and_then(Entry::member_in_cuts) {
+            if copy.saving.wanted.is_none() {
+                copy.keeper.join_cut_by_birth(member);
+            }
+            if copy.keeper.history().owes_cut(member) {
+                copy.saving.want(member.job.is_urgent);
+            }
         }
         let due = period.and_then(|period| copy.saving.due(period));
         match due.filter(|_| copy.wishes.exit.is_none()) {
