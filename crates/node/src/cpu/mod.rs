@@ -16,7 +16,7 @@ use tidewater_model::{Job, JobId, TenantId, ThreadKey};
 use tidewater_protocol::wire::control::{CpuAdvice, CpuReport};
 use tidewater_scheduler::{Governor, Headroom, Pinning, Sample};
 use tidewater_worker::{
-    Slice, can_leave_idle_class, host::Worker, lease_clock, set_favoured, set_slice,
+    Slice, allowed_cores, can_leave_idle_class, host::Worker, lease_clock, set_favoured, set_slice,
 };
 
 /// A node of a sliver of a CPU is one of dozens on its core. If they all asked to go first, none
@@ -77,6 +77,9 @@ impl State {
             if has_cgroups { Governor::with_cgroups(cpus) } else { Governor::new(cpus) };
         if !has_cgroups && wants_short_slices(cpus) && can_leave_idle_class() {
             governor.allow_lending();
+        }
+        if cpus == allowed_cores().len() as f64 {
+            governor.offer_all_cores();
         }
         Self {
             governor,

@@ -451,3 +451,18 @@ fn a_loss_too_small_to_tell_from_the_grain_of_pacing_slows_nobody() {
     node.slack = Some((1, 0.7));
     assert!(node.run(10_000)[0] >= 0.49);
 }
+
+#[test]
+fn only_a_tenant_that_has_a_whole_machine_to_itself_goes_unpaced() {
+    let is_paced = |node: &Node| Vec::from_iter(node.rates.iter().map(|rate| rate.is_paced));
+    let mut node = Node::new(4.0, &[1.0, 1.0], &[(0, 100), (0, 4), (1, 0)]);
+    node.machine_cpus = 4.0;
+    node.run(1000);
+    assert_eq!(is_paced(&node), [true; 3]);
+    node.governor.offer_all_cores();
+    node.run(1000);
+    assert_eq!(is_paced(&node), [false, false, true]);
+    node.samples[2].runnable_now = 1;
+    node.run(100);
+    assert_eq!(is_paced(&node), [true; 3]);
+}

@@ -241,7 +241,8 @@ impl Home {
         let has_it_back =
             own.lasting > ENOUGH * usual_cpus && !rivals().any(|it| it.will_contend());
         let most_cpus = survey.cpus / if self.binds { 4.0 } else { 3.0 };
-        own.will_contend()
+        // Threads that run most of the time are too few for a node to be evened out on just enough machines.
+        own.believed > own.lasting * if self.binds { 1.0 + DEAD_BAND } else { 1.5 }
             && self.cooldown_s <= 0.0
             && (is_pushed_back || (self.binds && !has_it_back))
             && (rivals().any(|it| it.will_contend())

@@ -183,8 +183,9 @@ impl Layout {
     }
 
     /// How much the contenders on a site would miss so many CPUs. Where several meet, weights divide the loss
-    /// among them at once. Otherwise it should fall on one that has too much, away from the machines
-    /// that a borrower would keep, and not always on the same threads.
+    /// among them at once. Otherwise it should fall on one that has too much, and then on each in proportion to its
+    /// share, so that weights have least to make up. It keeps away from the machines that a borrower would
+    /// shrink to, and does not always fall on the same threads.
     fn disturbance(&self, at: usize, cpus: f64) -> f64 {
         let lots = self.lots_at[at].iter().filter(|&&lot| self.survey.lots[lot].threads > 0);
         let waiting =
@@ -203,7 +204,12 @@ impl Layout {
         };
         let Some(lack) = tenants.iter().map(lack).reduce(f64::max) else { return -2.0 };
         let usual_firm = self.survey.sites[at].imbalance.usual_firm;
-        lack - f64::from(tenants.len() > 1) + (f64::from(self.is_kept[at]) + usual_firm) / 4.0
+        let burden = match tenants[..] {
+            [only] => 1.0 - self.least_burden / self.survey.tenants[only].burden(),
+            _ => -1.0,
+        };
+        let is_refuge = self.is_kept[at] && tenants.iter().all(|&it| self.homes[it].is_empty());
+        lack + burden + (f64::from(is_refuge) + usual_firm) / 4.0
     }
 }
 

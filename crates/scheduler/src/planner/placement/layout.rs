@@ -28,6 +28,8 @@ pub struct Layout {
     pub(super) homes: Vec<Vec<f64>>,
     /// For each site, whether some large tenant would keep it if it had to shrink.
     pub(super) is_kept: Vec<bool>,
+    /// The least [burden](crate::planner::survey::Standing::burden) of any contender.
+    pub(super) least_burden: f64,
     /// See [`memory::bytes_per_weight`].
     pub(super) bytes_per_weight: Vec<f64>,
     /// For a job and a site, its threads that are there or are bound for it, those leaving included.
@@ -100,7 +102,9 @@ impl Layout {
         };
         let is_kept = |site: &Site| machines.get(&site.machine).is_some_and(|it| it.1);
         let lots = std::mem::take(&mut survey.lots);
+        let burdens = survey.tenants.iter().filter(|it| it.contends()).map(|it| it.burden());
         let mut layout = Self {
+            least_burden: burdens.fold(f64::INFINITY, f64::min),
             homes: homes.iter().map(bookings).collect(),
             is_kept: survey.sites.iter().map(is_kept).collect(),
             bytes_per_weight: memory::bytes_per_weight(&survey),
