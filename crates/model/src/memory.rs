@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 pub const PAGE_BYTES: u64 = 4096;
+pub const HUGE_PAGE_BYTES: u64 = 2 << 20;
+/// A CPU's TLB covers most of a smaller heap or input, so that is not given huge pages.
+pub const LARGE_MEMORY_BYTES: u64 = 16 << 20;
 /// For children that run inline, and so never leave their worker.
 pub const INLINE_SPACE: Range<u64> = 1 << 38..1 << 40;
 pub const INPUT_SPACE: Range<u64> = 1 << 40..4 << 40;

@@ -3,7 +3,7 @@
 //! Invariant: runs are page-aligned, non-empty, sorted, and neither overlap nor touch.
 //! Deserialising goes through the same constructor, so a peer cannot break this.
 
-use crate::PAGE_BYTES;
+use crate::{HUGE_PAGE_BYTES, PAGE_BYTES};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -58,6 +58,15 @@ impl PageSet {
         let to = self.0.partition_point(|run| run.start < last.end);
         let left = Self(self.0[from..to].to_vec()).difference(other);
         self.0.splice(from..to, left.0);
+    }
+
+    /// The part that whole huge pages could map.
+    pub fn whole_spans(&self) -> Self {
+        let runs = self.0.iter().filter(|run| run.end - run.start >= HUGE_PAGE_BYTES);
+        runs.map(|run| {
+            run.start.next_multiple_of(HUGE_PAGE_BYTES)..run.end - run.end % HUGE_PAGE_BYTES
+        })
+        .collect()
     }
 
     /// Splits the set, in order, into sets of at most `bytes`, a whole number of pages.

@@ -104,8 +104,12 @@ async fn copying() {
         let bytes = &mut buffer[..chunk.bytes() as usize];
         for (step, time) in times.iter_mut().enumerate() {
             let started = Instant::now();
-            if step == 0 { source.read(&chunk, bytes) } else { target.fill(&chunk, bytes) }
-                .unwrap();
+            if step == 0 {
+                source.read(&chunk, bytes)
+            } else {
+                target.fill(&chunk, bytes, &Default::default())
+            }
+            .unwrap();
             *time += started.elapsed();
         }
     }

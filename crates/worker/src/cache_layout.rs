@@ -1,11 +1,12 @@
 //! Says where each of a job's files lies in the memory of a [cache](crate::file_cache).
 //!
 //! Their addresses are far apart, but that memory counts against `ulimit -f`. So there each file begins at
-//! the first whole block after the one before, and the program comes last.
+//! the first whole block after the one before, and the program comes last. A large input begins at a whole
+//! span, as its address does, so that huge pages can map it.
 
 use crate::checksums::BLOCK_BYTES;
 use crate::mapped_files::address_after;
-use tidewater_model::INPUT_SPACE;
+use tidewater_model::{HUGE_PAGE_BYTES, INPUT_SPACE, LARGE_MEMORY_BYTES};
 
 /// The address and the offset at which each file begins.
 #[derive(Clone)]
@@ -15,7 +16,11 @@ impl Layout {
     pub fn new(input_sizes: impl IntoIterator<Item = u64>) -> Self {
         let mut starts = vec![(INPUT_SPACE.start, 0)];
         for len in input_sizes {
-            let (address, offset) = starts[starts.len() - 1];
+            let last = starts.last_mut().expect("there is one");
+            if len >= LARGE_MEMORY_BYTES {
+                last.1 = u64::next_multiple_of(last.1, HUGE_PAGE_BYTES);
+            }
+            let (address, offset) = *last;
             let whole_blocks = len.next_multiple_of(BLOCK_BYTES as u64);
             starts.push((address_after(address, len), offset + whole_blocks));
         }
@@ -25,6 +30,14 @@ impl Layout {
     pub fn offset_of(&self, address: u64) -> u64 {
         let (start, offset) = self.0[self.0.partition_point(|&(start, _)| start <= address) - 1];
         offset + (address - start)
+    }
+
+    /// Whether `address` is in a large input.
+    pub fn suits_huge_pages(&self, address: u64) -> bool {
+        let next = self.0.partition_point(|&(start, _)| start <= address);
+        let offset = self.0[next - 1].1;
+        offset.is_multiple_of(HUGE_PAGE_BYTES)
+            && self.0.get(next).is_some_and(|it| it.1 - offset >= LARGE_MEMORY_BYTES)
     }
 
     pub fn program_offset(&self) -> u64 {

@@ -4,22 +4,23 @@
 //! Touching a page that is absent raises SIGBUS, and the worker then puts its block in.
 //!
 //! Invariant: every mapping of it is registered before it is touched, so the kernel never fills a gap
-//! with zeros. A page therefore holds checked bytes or is absent, and any page may be freed at any moment.
+//! with zeros. A page therefore holds checked bytes or is absent, and any whole page may be freed at any moment.
 //! The worker frees the oldest blocks to stay within its room, and its node frees others without asking.
 //!
 //! That takes a userfaultfd. Without one, absent blocks are [protected](crate::protected_blocks) instead.
 
 use crate::cache_layout::Layout;
+use crate::cached_blocks::CachedBlocks;
 use crate::checksums::{BLOCK_BYTES, Checksums};
-use crate::kernel::userfault::Userfault;
+use crate::kernel::{huge_pages, lease_clock, userfault::Userfault};
 use crate::protected_blocks::ProtectedBlocks;
 use crate::shared_page::SharedPage;
 use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags, fallocate};
 use rustix::mm::{MapFlags, ProtFlags, mmap};
-use std::collections::VecDeque;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
-use std::{fs::File, io, ops::Range, ptr};
+use std::{fs::File, io, ops::Range, ptr, time::Duration};
 use tidewater_model::{Input, JobSpec};
 
 /// A cache has this much room even on a full node.
@@ -34,12 +35,12 @@ pub struct FileCache {
     pub layout: Layout,
     page: &'static SharedPage,
     guard: Guard,
+    loaded_at_ms: AtomicU64,
 }
 
 /// What keeps threads from absent blocks.
 enum Guard {
-    /// With the offsets of the blocks that were put in, oldest first. The node may have freed some of them.
-    Faults(Userfault, Mutex<VecDeque<u64>>),
+    Faults(Userfault, Mutex<CachedBlocks>),
     Protection(Mutex<ProtectedBlocks>),
 }
 
@@ -76,7 +77,7 @@ impl FileCache {
             true => Guard::Faults(Userfault::for_absent_pages()?, Mutex::default()),
             false => Guard::Protection(Mutex::new(ProtectedBlocks::new(layout.clone(), page))),
         };
-        Ok(Self { memory, layout, page, guard })
+        Ok(Self { memory, layout, page, guard, loaded_at_ms: AtomicU64::default() })
     }
 
     /// Must follow the mapping of each input. Blocks of code may be [kept](Self::keep).
@@ -140,13 +141,37 @@ impl FileCache {
         };
         faults.create_absent_pages(address, pages)?;
         let most_blocks = self.room_bytes() as usize / BLOCK_BYTES;
-        lock(blocks).push_back(self.layout.offset_of(address));
-        let take_surplus = || {
-            let mut blocks = lock(blocks);
-            (blocks.len() > most_blocks).then(|| blocks.pop_front())?
-        };
-        let free = |offset| Ok(fallocate(&self.memory, PUNCH_HOLE, offset, BLOCK_BYTES as u64)?);
-        std::iter::from_fn(take_surplus).take(MOST_FREED_AT_ONCE).try_for_each(free)
+        self.loaded_at_ms.store(lease_clock().as_millis() as u64, Relaxed);
+        // It stays locked while they are freed, so that none becomes part of a huge page meanwhile.
+        let mut blocks = lock(blocks);
+        blocks.add(
+            self.layout.offset_of(address),
+            self.layout.suits_huge_pages(address).then_some(address),
+        );
+        let surplus = std::iter::from_fn(|| blocks.take_surplus(most_blocks));
+        surplus.take(MOST_FREED_AT_ONCE).try_for_each(|Range { start, end }| {
+            Ok(fallocate(&self.memory, PUNCH_HOLE, start, end - start)?)
+        })
+    }
+
+    /// Tries to give one full span of an input a huge page, and says whether there was any to try.
+    ///
+    /// Needs Linux 6.4. An older kernel would put zeros where the node has freed blocks.
+    pub fn promote_one(&self) -> bool {
+        let Guard::Faults(_, blocks) = &self.guard else { return false };
+        let Ok(mut blocks) = blocks.try_lock() else { return false };
+        blocks.next_to_promote().map(huge_pages::collapse).is_some()
+    }
+
+    pub fn has_loaded_within(&self, time: Duration) -> bool {
+        lease_clock() < Duration::from_millis(self.loaded_at_ms.load(Relaxed)) + time
+    }
+
+    /// The inputs' page tables have been freed, and a touch maps only small pages.
+    pub fn on_unmapped(&self) {
+        if let Guard::Faults(_, blocks) = &self.guard {
+            lock(blocks).promote_all_again();
+        }
     }
 
     /// Frees the inputs' blocks, if the node cannot.

@@ -17,6 +17,7 @@
 #![allow(unsafe_code)]
 
 mod cache_layout;
+mod cached_blocks;
 mod checksums;
 mod chute;
 mod cpu;

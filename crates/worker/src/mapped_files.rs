@@ -14,10 +14,10 @@ use std::io::Write;
 use std::path::Path;
 use std::sync::Mutex;
 use std::{fs::File, io, ops::Range, slice};
-use tidewater_model::{INPUT_SPACE, Input, PAGE_BYTES, image};
+use tidewater_model::{HUGE_PAGE_BYTES, INPUT_SPACE, Input, PAGE_BYTES, image};
 
 /// One page table maps a *span* of this size.
-const SPAN_BYTES: u64 = 2 << 20;
+const SPAN_BYTES: u64 = HUGE_PAGE_BYTES;
 /// A span takes a table in each of a file's two mappings, so these take 32 MiB.
 const MOST_SPANS: usize = 4096;
 
@@ -207,6 +207,7 @@ impl Mapped {
                 mm::madvise(mapping.as_ptr() as _, mapping.len(), mm::Advice::LinuxDontNeed)
             };
         }
+        self.cache.on_unmapped();
     }
 }
 

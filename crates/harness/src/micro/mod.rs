@@ -5,6 +5,7 @@
 mod compute;
 mod coupled;
 mod durability;
+mod memory;
 mod messages;
 mod methods;
 mod moves;
@@ -21,9 +22,10 @@ use std::collections::BTreeMap;
 
 type Measure = fn(&Bench, &mut Results) -> Result<()>;
 
-const PARTS: [(&str, Measure); 22] = [
+const PARTS: [(&str, Measure); 23] = [
     ("compute", compute::against_native),
     ("idle", compute::idle_threads),
+    ("random-access", memory::random_access),
     ("messages", messages::round_trips),
     ("moves", moves::single),
     ("storm", moves::storm),

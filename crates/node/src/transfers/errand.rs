@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::{Mutex, RwLock};
 use std::sync::Arc;
-use tidewater_model::{Extent, PageSet, TenantId, ThreadKey};
+use tidewater_model::{Extent, LARGE_MEMORY_BYTES, PageSet, TenantId, ThreadKey};
 use tidewater_protocol::wire::worker::{Capture, Command, Purpose};
 use tidewater_worker::host::{Memory, Scan};
 use tokio::sync::oneshot;
@@ -26,6 +26,16 @@ pub const CHUNK_BYTES: u64 = 512 << 10;
 
 /// Some pages, and room for their bytes.
 pub type Chunk = (PageSet, Vec<u8>);
+
+/// Where a thread with these pages should arrive in huge ones.
+pub fn huge_spans(present: &PageSet) -> PageSet {
+    /// Each takes two of its worker's mappings until the thread has landed.
+    const MOST_RUNS: usize = 16;
+    let mut runs = present.whole_spans().runs().to_vec();
+    runs.sort_by_key(|run| run.end - run.start);
+    let longest: PageSet = runs.into_iter().rev().take(MOST_RUNS).collect();
+    if longest.bytes() >= LARGE_MEMORY_BYTES { longest } else { PageSet::default() }
+}
 
 /// The errand has been called off, or cannot go on.
 #[derive(Debug)]
@@ -40,6 +50,8 @@ pub struct Tracker {
     copying: Arc<RwLock<()>>,
     memory: Option<Memory>,
     pub extents: Vec<Extent>,
+    /// Where the worker was last asked to prepare huge pages.
+    huge: PageSet,
     /// Written since the last confirmed checkpoint, as far as scans have shown.
     pub unsaved: PageSet,
     /// Of those, the ones written since the newest capture.
@@ -161,9 +173,10 @@ impl Errand {
         answered.await.map_err(|_| CalledOff)
     }
 
-    /// Has the worker make `extents` ready to be filled.
-    pub async fn prepare(&self, extents: Vec<Extent>) -> Result<(), CalledOff> {
+    /// Has the worker make `extents` ready to be filled, with huge pages at the [`huge_spans`].
+    pub async fn prepare(&self, extents: Vec<Extent>, huge: PageSet) -> Result<(), CalledOff> {
         self.wait(|session, key, answer| {
+            session.thread(key).copy.tracker.lock().huge = huge;
             session.await_on(key, Waiting::Files(extents, answer));
             session.prepare_if_asked(key);
         })
@@ -324,7 +337,8 @@ impl Errand {
 
     /// For a thread that is prepared, and has not landed.
     pub fn fill(&self, pages: &PageSet, bytes: &[u8]) -> Result<(), CalledOff> {
-        self.copy(pages, |memory| memory.fill(pages, bytes))
+        let huge = self.tracker.lock().huge.clone();
+        self.copy(pages, |memory| memory.fill(pages, bytes, &huge))
     }
 
     /// For a thread that has landed without these pages.
@@ -386,10 +400,13 @@ impl Session {
 
     pub fn prepare_if_asked(&mut self, key: ThreadKey) {
         let ready = self.hosted(key.job).files.is_some();
-        if let Some(Waiting::Files(extents, answer)) =
+        let Some(Waiting::Files(extents, answer)) =
             self.take_waiting(key, |it| ready && matches!(it, Waiting::Files(..)))
-            && self.enter_worker(key, extents.clone(), Command::Prepare { extents })
-        {
+        else {
+            return;
+        };
+        let huge = self.thread(key).copy.tracker.lock().huge.clone();
+        if self.enter_worker(key, extents.clone(), Command::Prepare { extents, huge }) {
             self.await_on(key, Waiting::Prepared(answer));
         }
     }

@@ -74,6 +74,8 @@ pub struct Offer {
     pub history: History,
     /// Pages that have not changed since `history.base`, if the destination holds that checkpoint.
     pub unchanged: PageSet,
+    /// See [`huge_spans`](super::errand::huge_spans).
+    pub huge: PageSet,
     pub urgency: Urgency,
 }
 

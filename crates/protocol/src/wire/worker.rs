@@ -80,6 +80,8 @@ pub enum Command {
     /// Makes the extents ready for the node to write pages into. Answered by `Prepared`.
     Prepare {
         extents: Vec<Extent>,
+        /// Whole spans of huge pages, all of which the thread has.
+        huge: PageSet,
     },
     /// Resumes a prepared thread. Pages that were written but are not in `present` are discarded.
     /// With `replay` the record is a checkpoint: the thread takes its answers from that log, and

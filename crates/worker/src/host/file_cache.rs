@@ -11,6 +11,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{fs::File, io, sync::Arc};
+use tidewater_model::HUGE_PAGE_BYTES;
 use tokio::task::JoinHandle;
 
 /// A worker puts a block in before it frees one, so an honest one is a little past its room at times.
@@ -112,9 +113,9 @@ fn held_bytes(file: &File) -> u64 {
 fn trim(file: &File, room_bytes: &AtomicU64) -> io::Result<()> {
     let mut offset = 0;
     while let surplus_bytes @ 1.. = held_bytes(file).saturating_sub(room_bytes.load(Relaxed)) {
-        // Whole pages, since a part of one would be left as zeros.
-        let len = surplus_bytes.next_multiple_of(SLACK_BYTES);
-        offset = seek(file, SeekFrom::Data(offset))? / SLACK_BYTES * SLACK_BYTES;
+        // Whole huge pages, since a part of one would be left as zeros.
+        let len = surplus_bytes.next_multiple_of(HUGE_PAGE_BYTES);
+        offset = seek(file, SeekFrom::Data(offset))? / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
         fallocate(file, PUNCH_HOLE, offset, len)?;
         offset += len;
     }

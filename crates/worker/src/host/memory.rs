@@ -6,18 +6,26 @@
 //! the moment when its last missing one is delivered, so only a frozen thread's is sure to be complete.
 
 use crate::kernel::{
-    check, descriptors,
+    check, descriptors, huge_pages, lease_clock,
     pagemap::{Pagemap, Writes},
+    read_clock,
     userfault::Userfault,
 };
 use parking_lot::Mutex;
 use rustix::process::Pid;
 use std::os::unix::{fs::FileExt, net::UnixDatagram};
-use std::sync::{Arc, OnceLock};
-use std::{fs::File, io, ops::Range};
-use tidewater_model::{EXTENT_SPACE, Extent, PAGE_BYTES, PageSet};
+use std::sync::{Arc, OnceLock, Weak};
+use std::{fs::File, io, ops::Range, time::Duration};
+use tidewater_model::{EXTENT_SPACE, Extent, HUGE_PAGE_BYTES, PAGE_BYTES, PageSet};
+use tokio::process::Child;
 
 const PAGE: usize = PAGE_BYTES as usize;
+
+/// Small pages fill a span sooner than this. A huge one can take far longer, if the kernel must compact memory
+/// for it, or a virtual machine's host must back it. Such writes get one part in `SLOW_SHARE` of the time.
+const SLOW_SPAN: Duration = Duration::from_micros(1500);
+const SLOW_SHARE: u32 = 16;
+static SMALL_PAGES_UNTIL: Mutex<Duration> = Mutex::new(Duration::ZERO);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Scan {
@@ -36,6 +44,8 @@ pub struct Memory(Arc<Inner>);
 #[derive(Debug)]
 struct Inner {
     pid: Pid,
+    /// While this lives, `pid` can mean no other process.
+    child: Weak<Child>,
     /// Where the worker leaves its `Handles`.
     hatch: Mutex<Option<UnixDatagram>>,
     handles: OnceLock<Handles>,
@@ -50,8 +60,13 @@ struct Handles {
 }
 
 impl Memory {
-    pub(super) fn new(pid: Pid, hatch: UnixDatagram) -> Self {
-        Self(Arc::new(Inner { pid, hatch: Mutex::new(Some(hatch)), handles: OnceLock::new() }))
+    pub(super) fn new(pid: Pid, child: Weak<Child>, hatch: UnixDatagram) -> Self {
+        Self(Arc::new(Inner {
+            pid,
+            child,
+            hatch: Mutex::new(Some(hatch)),
+            handles: OnceLock::new(),
+        }))
     }
 
     /// Lists the pages in `extents`, and starts counting writes afresh. Without dirty tracking,
@@ -99,9 +114,51 @@ impl Memory {
         handles.pagemap.check_alive()
     }
 
-    /// Puts `bytes` at `pages` of a prepared thread, over whatever is there. They do not count as written.
-    pub fn fill(&self, pages: &PageSet, bytes: &[u8]) -> io::Result<()> {
-        self.put(pages, bytes, Handles::fill)
+    /// Puts `bytes` at `pages` of a prepared thread, over whatever is there. They do not count as written
+    /// once it has landed. `huge` is what it was prepared with.
+    pub fn fill(&self, pages: &PageSet, bytes: &[u8], huge: &PageSet) -> io::Result<()> {
+        if huge.is_empty() || !huge_pages::are_allowed() {
+            return self.put(pages, bytes, Handles::fill);
+        }
+        self.put(pages, bytes, |handles, at, bytes| {
+            let part = |run: &Range<u64>| &bytes[(run.start - at) as usize..][..run_bytes(run)];
+            let all: PageSet = std::iter::once(at..at + bytes.len() as u64).collect();
+            let small = all.difference(huge);
+            small.runs().iter().try_for_each(|run| handles.fill(run.start, part(run)))?;
+            all.difference(&small)
+                .runs()
+                .iter()
+                .try_for_each(|run| self.fill_huge(handles, run.start, part(run)))
+        })
+    }
+
+    /// Writes as the worker itself would, since a userfaultfd makes only small pages.
+    fn fill_huge(&self, handles: &Handles, at: u64, bytes: &[u8]) -> io::Result<()> {
+        /// The rest of the span may not follow a shorter run, so no huge page is zeroed for it.
+        const LONG_BYTES: usize = 64 << 10;
+        let is_long = bytes.len() >= LONG_BYTES || at.is_multiple_of(HUGE_PAGE_BYTES);
+        let wants_small = !is_long || lease_clock() < *SMALL_PAGES_UNTIL.lock();
+        let tracker = handles.tracker.as_ref().filter(|_| wants_small);
+        let mut done = tracker.map_or(0, |tracker| tracker.create_pages(at, bytes));
+        if done < bytes.len()
+            && let Some(_child) = self.0.child.upgrade()
+        {
+            let iov_len = bytes.len() - done;
+            let local = libc::iovec { iov_base: bytes[done..].as_ptr() as _, iov_len };
+            let remote = libc::iovec { iov_base: (at + done as u64) as _, iov_len };
+            let began = read_clock(libc::CLOCK_THREAD_CPUTIME_ID)?;
+            // SAFETY: the kernel only reads `bytes`; the other addresses are in another process.
+            let written = unsafe {
+                libc::process_vm_writev(self.0.pid.as_raw_pid(), &local, 1, &remote, 1, 0)
+            };
+            done += check(written as i64).unwrap_or(0) as usize;
+            let time = read_clock(libc::CLOCK_THREAD_CPUTIME_ID)? - began;
+            if time > SLOW_SPAN * iov_len.div_ceil(HUGE_PAGE_BYTES as usize) as u32 {
+                let mut until = SMALL_PAGES_UNTIL.lock();
+                *until = lease_clock().max(*until) + time * SLOW_SHARE;
+            }
+        }
+        handles.mem.write_all_at(&bytes[done..], at + done as u64)
     }
 
     /// The same for missing pages of a thread that has landed. It fails rather than overwrite a page,
@@ -114,7 +171,7 @@ impl Memory {
         &self,
         pages: &PageSet,
         mut bytes: &[u8],
-        put_run: fn(&Handles, u64, &[u8]) -> io::Result<()>,
+        put_run: impl Fn(&Handles, u64, &[u8]) -> io::Result<()>,
     ) -> io::Result<()> {
         let handles = self.handles()?;
         check_shape(pages, bytes.len())?;

@@ -93,7 +93,7 @@ pub struct Load {
 #[derive(Debug)]
 pub struct Worker {
     /// Never waited for, so `pid` stays this process's even after its death.
-    _child: Child,
+    _child: Arc<Child>,
     pid: Pid,
     runners: usize,
     is_in_cgroup: bool,
@@ -166,7 +166,8 @@ impl Worker {
             has_userfault,
         };
         let (sender, receiver) = channel::open(channel, &greeting, page.clone(), setup.backlogs)?;
-        let memory = Memory::new(pid, hatch);
+        let child = Arc::new(child);
+        let memory = Memory::new(pid, Arc::downgrade(&child), hatch);
         Ok((
             Self {
                 _child: child,

@@ -15,6 +15,7 @@ const FILE: u64 = 1 << 2;
 const PRESENT: u64 = 1 << 3;
 const SWAPPED: u64 = 1 << 4;
 const ZERO_PAGE: u64 = 1 << 5;
+const HUGE: u64 = 1 << 6;
 
 /// In one of the file's own entries.
 const PRESENT_OR_SWAPPED: u64 = 3 << 62;
@@ -43,6 +44,8 @@ pub enum Writes {
     /// They are not tracked, so every page counts as written.
     Assume,
     Peek,
+    /// The same, in anonymous memory, leaving out what huge pages map.
+    PeekAtSmall,
     /// Reports those since the last scan of this kind.
     Take,
 }
@@ -60,7 +63,11 @@ impl Pagemap {
         mut found: impl FnMut(Range<u64>, bool),
     ) -> io::Result<()> {
         // Taking skips unregistered mappings, and so files, without looking at each page.
-        let excluded = if writes == Writes::Take { ZERO_PAGE } else { ZERO_PAGE | FILE };
+        let excluded = match writes {
+            Writes::Take => ZERO_PAGE,
+            Writes::PeekAtSmall => ZERO_PAGE | HUGE,
+            Writes::Assume | Writes::Peek => ZERO_PAGE | FILE,
+        };
         let mut regions = [[0u64; 3]; 512];
         let mut start = range.start;
         while start < range.end {

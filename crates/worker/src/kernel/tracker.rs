@@ -30,6 +30,16 @@ impl Tracker {
         Some(Self { faults: Userfault::new().ok()?, pagemap })
     }
 
+    /// How many bytes of the anonymous `range` small pages map, and how many of those count as written.
+    pub fn count_small_pages(&self, range: Range<u64>) -> io::Result<(u64, u64)> {
+        let (mut present, mut written) = (0, 0);
+        self.pagemap.scan(range, Writes::PeekAtSmall, |run, is_written| {
+            present += run.end - run.start;
+            written += u64::from(is_written) * (run.end - run.start);
+        })?;
+        Ok((present, written))
+    }
+
     /// Lets absent pages in `range` be zeros again. Nothing may write there meanwhile.
     ///
     /// The kernel drops a mode only with the whole registration, and with it the marks that say

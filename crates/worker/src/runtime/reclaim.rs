@@ -9,10 +9,10 @@ use super::uplink::Uplink;
 use crate::space::Backing;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
-use tidewater_model::{PageSet, ThreadId};
+use tidewater_model::{HUGE_PAGE_BYTES, PageSet, ThreadId};
 use tidewater_protocol::wire::worker::{Event, FromWorker};
 
-const STEP_BYTES: u64 = 2 << 20;
+const STEP_BYTES: u64 = HUGE_PAGE_BYTES;
 
 /// The node counts each thread's memory until it is `Dropped`, which bounds the queue.
 #[derive(Default)]
@@ -27,7 +27,10 @@ struct Departed {
 impl Reclaimer {
     /// `pages` are where most of its memory is. Any other is freed in the last step.
     pub fn add(&self, id: ThreadId, backing: Backing, pages: &PageSet) {
-        let steps = pages.chunks(STEP_BYTES).skip(1).collect();
+        // No step may cut a huge page in two.
+        let spans = pages.whole_spans();
+        let rest = pages.difference(&spans);
+        let steps = rest.chunks(STEP_BYTES).chain(spans.chunks(STEP_BYTES)).skip(1).collect();
         self.0.lock().push_back(Departed { id, backing, steps });
     }
 

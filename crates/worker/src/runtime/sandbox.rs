@@ -44,6 +44,16 @@ const ALWAYS_ALLOWED: [i64; 21] = [
     libc::SYS_exit_group,
 ];
 
+const ADVICE: [i32; 7] = [
+    libc::MADV_DONTNEED,
+    libc::MADV_FREE,
+    libc::MADV_HUGEPAGE,
+    libc::MADV_NOHUGEPAGE,
+    libc::MADV_POPULATE_WRITE,
+    libc::MADV_COLLAPSE,
+    libc::MADV_COLD,
+];
+
 /// Denies the calling kernel thread, and those that it starts, every file and port, as far as the
 /// kernel has Landlock.
 pub fn close_file_system() -> Result<(), Box<dyn Error>> {
@@ -71,7 +81,7 @@ pub fn close_system_calls(
     let one_of = |arg, mask, values: &[i32]| -> Result<Vec<_>, _> {
         values.iter().map(|&value| SeccompRule::new(vec![masked(arg, mask, value)?])).collect()
     };
-    // Shared and huge-page memory would not show as the worker's own. A file may be mapped shared,
+    // Shared and hugetlb memory would not show as the worker's own. A file may be mapped shared,
     // since the only writable ones that a worker gets are its links', which cannot grow, and its
     // cache of the job's files, which the node measures.
     let hiding = libc::MAP_SHARED | libc::MAP_HUGETLB | libc::MAP_LOCKED;
@@ -94,14 +104,14 @@ pub fn close_system_calls(
             vec![SeccompRule::new(vec![SeccompCondition::new(4, Qword, SeccompCmpOp::Eq, 0)?])?],
         ),
         (libc::SYS_mmap, mappings),
-        (libc::SYS_madvise, one_of(2, -1, &[libc::MADV_DONTNEED, libc::MADV_FREE])?),
+        (libc::SYS_madvise, one_of(2, -1, &ADVICE)?),
         (libc::SYS_fallocate, one_of(1, -1, &[PUNCH_HOLE.bits() as i32])?),
         (libc::SYS_pwrite64, one_of(0, -1, &[file_cache.as_raw_fd()])?),
         (libc::SYS_futex, one_of(1, libc::FUTEX_CMD_MASK, &futexes)?),
         (libc::SYS_ioctl, one_of(1, -1, &requests)?),
         (libc::SYS_fcntl, one_of(1, -1, &[libc::F_GETFD])?),
         (libc::SYS_arch_prctl, one_of(0, -1, &[ARCH_SET_CPUID])?),
-        (libc::SYS_prctl, one_of(0, -1, &[libc::PR_SET_TSC])?),
+        (libc::SYS_prctl, one_of(0, -1, &[libc::PR_SET_TSC, libc::PR_SET_THP_DISABLE])?),
         (libc::SYS_tgkill, vec![SeccompRule::new(own_runner)?]),
     ]);
     if let Some(ranges) = ranges {

@@ -235,9 +235,10 @@ impl Seat {
             world.reclaimer.finish(&world.uplink);
         }
         match command {
-            Command::Prepare { extents } => {
+            Command::Prepare { extents, huge } => {
                 let mut backing = self.vacate(world);
                 let mapped = extents.into_iter().try_for_each(|extent| backing.add(extent));
+                backing.expect_huge_pages(&huge);
                 self.occupant = Occupant::Expected(backing);
                 fx.events.push(
                     mapped.map_or_else(

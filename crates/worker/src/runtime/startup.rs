@@ -9,7 +9,7 @@ use super::{World, pacer::Pacer, run_queue::RunQueue, runner::Runner, sandbox, u
 use crate::file_cache::FileCache;
 use crate::frame::{self, Greeting};
 use crate::job_files::{self, JobFiles};
-use crate::kernel::{descriptors, tracker::Tracker};
+use crate::kernel::{descriptors, huge_pages, tracker::Tracker};
 use crate::remote_inputs::RemoteFiles;
 use crate::shared_page::SharedPage;
 use crate::thread::Program;
@@ -129,8 +129,7 @@ fn take_descriptors() -> (UnixStream, OwnedFd) {
 fn tune_process() -> Result<()> {
     // A core file would put a tenant's memory on the node's disk.
     setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
-    // A huge page would bring memory that no thread is charged for, and fill free addresses.
-    rustix::thread::disable_transparent_huge_pages(true)?;
+    huge_pages::turn_off()?;
     // If the machine runs out of memory, a worker's death costs less than its node's. Where this
     // is not allowed, the kernel's own choice stands.
     let _ = std::fs::write("/proc/self/oom_score_adj", "500");

@@ -101,7 +101,11 @@ impl Space {
 
     /// The node has put these pages in place.
     pub fn deliver(&mut self, pages: &PageSet) {
-        pages.runs().iter().for_each(|run| drop(self.missing.pages.remove(run.clone())));
+        for run in pages.runs() {
+            self.missing.pages.remove(run.clone());
+            // A huge page there still holds what they replace. Splitting it earlier would lengthen the pause.
+            self.backing.split_huge_pages(run);
+        }
     }
 
     /// Leaves the mode in which absent pages fault, if none is missing any more. A scan that is made

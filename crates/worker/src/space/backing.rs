@@ -6,7 +6,11 @@
 //! which would hide a change from the node's scans. Every change is checked to lie in extents that
 //! this value mapped, so none can touch another thread or the worker.
 
+mod huge;
+
+use crate::kernel::huge_pages;
 use crate::kernel::tracker::{Tracker, touched_parts};
+use huge::HugePages;
 use rustix::mm::{self, Advice, MapFlags, MprotectFlags, ProtFlags};
 use std::{fs::File, io, ops::Range, ptr};
 use tidewater_model::{EXTENT_SPACE, Extent, INLINE_SPACE, PAGE_BYTES};
@@ -14,11 +18,12 @@ use tidewater_model::{EXTENT_SPACE, Extent, INLINE_SPACE, PAGE_BYTES};
 pub struct Backing {
     tracker: Option<&'static Tracker>,
     extents: Vec<Extent>,
+    huge: HugePages,
 }
 
 impl Backing {
     pub fn new(tracker: Option<&'static Tracker>) -> Self {
-        Self { tracker, extents: Vec::new() }
+        Self { tracker, extents: Vec::new(), huge: HugePages::default() }
     }
 
     /// Maps `extent`, unless it is mapped. It is all zeros.
@@ -39,6 +44,7 @@ impl Backing {
     /// Unmaps every extent but those in `kept`.
     pub fn keep_only(&mut self, kept: &[Extent]) {
         for extent in self.extents.extract_if(.., |extent| !kept.contains(extent)) {
+            self.huge.forget(extent.range());
             // SAFETY: `add` mapped it, and `Space` lends no bytes while this is borrowed mutably.
             let unmapped = unsafe { mm::munmap(extent.base as _, extent.len as usize) };
             unmapped.expect("the worker is at its limit of mappings; raise vm.max_map_count");
@@ -88,7 +94,9 @@ impl Backing {
     pub fn discard(&mut self, range: Range<u64>) -> io::Result<()> {
         let (start, len) = self.own(&range);
         // SAFETY: `own` checked the range.
-        Ok(unsafe { mm::madvise(start, len, Advice::LinuxDontNeed) }?)
+        unsafe { mm::madvise(start, len, Advice::LinuxDontNeed) }?;
+        self.huge.on_discard(&range);
+        Ok(())
     }
 
     /// As [`Backing::discard`], but it frees the page tables too.
@@ -98,7 +106,14 @@ impl Backing {
         let flags = MapFlags::PRIVATE | MapFlags::NORESERVE | MapFlags::FIXED;
         // SAFETY: `own` checked the range.
         unsafe { mm::mmap_anonymous(start, len, access, flags) }?;
-        self.tracker.map_or(Ok(()), |tracker| tracker.faults.track(range, false))
+        self.track(range)
+    }
+
+    /// Must follow every anonymous mapping.
+    fn track(&self, range: Range<u64>) -> io::Result<()> {
+        let Some(tracker) = self.tracker else { return Ok(()) };
+        huge_pages::set_wanted(range.clone(), false)?;
+        tracker.faults.track(range, false)
     }
 
     /// Makes touching an absent page in `range` raise SIGBUS.
@@ -124,6 +139,7 @@ impl Backing {
         let len = from.end - from.start;
         self.own(&from);
         self.own(&(to..to + len));
+        self.split_huge_pages(&from);
         let mut done = 0;
         while done < len {
             if let Some(tracker) = self.tracker {
@@ -167,12 +183,10 @@ impl Backing {
             mm::mmap_anonymous(start, len, ProtFlags::READ | ProtFlags::WRITE | also, flags)
         }?;
         // A scan would pass over an untracked mapping, so none may be left.
-        self.tracker.map_or(Ok(()), |tracker| tracker.faults.track(range, false)).inspect_err(
-            |_| {
-                // SAFETY: it was mapped just now.
-                let _ = unsafe { mm::munmap(start, len) };
-            },
-        )
+        self.track(range).inspect_err(|_| {
+            // SAFETY: it was mapped just now.
+            let _ = unsafe { mm::munmap(start, len) };
+        })
     }
 
     /// Checks that `range` lies in this thread's extents, of which some may be neighbours.

@@ -8,6 +8,7 @@ mod backing;
 mod bytes;
 mod families;
 mod gaps;
+mod promotion;
 mod regions;
 mod tables;
 mod windows;
@@ -22,6 +23,7 @@ use crate::job_files::JobFiles;
 use crate::program::USUAL_STACK_BYTES;
 use arrival::Missing;
 use gaps::Gaps;
+use promotion::Promotion;
 use regions::Regions;
 use serde::{Deserialize, Serialize};
 use std::{io, ops::Range, sync::Arc};
@@ -78,6 +80,7 @@ pub struct Space {
     backing: Backing,
     missing: Missing,
     tables: Tables,
+    promotion: Promotion,
     /// A list of the regions that are windows, if there are any.
     windows: Option<Arc<[Window]>>,
 }
@@ -106,8 +109,8 @@ impl Space {
     }
 
     fn assemble(files: &'static JobFiles, layout: Layout, backing: Backing) -> Self {
-        let (missing, tables, windows) = Default::default();
-        let mut this = Self { files, layout, backing, missing, tables, windows };
+        let (missing, tables, promotion, windows) = Default::default();
+        let mut this = Self { files, layout, backing, missing, tables, promotion, windows };
         this.list_windows();
         this
     }
@@ -140,8 +143,10 @@ impl Space {
         backing.keep_only(&layout.extents);
         layout.extents.iter().try_for_each(|&extent| backing.add(extent))?;
         let all: PageSet = layout.extents.iter().map(|extent| extent.range()).collect();
-        let stale = all.difference(&present.difference(missing));
+        let filled = present.difference(missing);
+        let stale = all.difference(&filled);
         stale.runs().iter().try_for_each(|run| backing.discard(run.clone()))?;
+        backing.receive_huge_pages(present, &filled)?;
         let mut this = Self::assemble(files, layout, backing);
         if !missing.is_empty() {
             this.expect(present, missing)?;

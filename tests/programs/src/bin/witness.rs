@@ -3,7 +3,7 @@
 //! `witness talk-in-step STEPS` also waits for its neighbour in each step, and spawns only in the last quarter.
 //!
 //! Every rank keeps a [`Beacon`] for the harness to read from outside, and first prints
-//! `beacon ADDRESS`. One that spins does no more. One that talks folds the clock, randomness, arrival
+//! `beacon ADDRESS`. One that spins prints no more. One that talks folds the clock, randomness, arrival
 //! order and timeouts into a state that decides all that it does, and prints what that was:
 //!
 //! ```text
@@ -20,6 +20,9 @@ use tidewater::{JoinHandle, ThreadId, peer, rank, size};
 
 const IN_STEP: Port = Port(FIRST_FREE);
 const PAGE_WORDS: usize = 512;
+/// This rank's heap is large enough for huge pages.
+const LARGE_RANK: u64 = 4;
+const LARGE_PAGES: usize = 4700;
 /// The beacon's unit of time is 2^14 cycles. A stint lasts under 2^15 of those, about 0.2 s.
 const UNIT_BITS: u32 = 14;
 const STINT_UNITS: u64 = 1 << 15;
@@ -194,6 +197,21 @@ impl Talker {
     }
 }
 
+/// Only a thread that computes has its pages promoted, so the large rank also checks a heap, and changes a little of it.
+fn spin() -> ! {
+    let pages = if rank() == LARGE_RANK { LARGE_PAGES } else { 1 };
+    let (mut heap, mut versions) = (vec![[1; PAGE_WORDS]; pages], vec![1; pages]);
+    for version in 2.. {
+        (0..1 << 24).for_each(|_| BEACON.beat());
+        for (page, version) in black_box(&heap).iter().zip(&versions) {
+            assert_eq!([page[0], page[PAGE_WORDS - 1]], [*version; 2], "a page is torn");
+        }
+        let nth = mix(version, 0) as usize % pages;
+        (heap[nth], versions[nth]) = ([version; PAGE_WORDS], version);
+    }
+    unreachable!("its job is cancelled first")
+}
+
 fn mode() -> String {
     std::env::args().nth(1).unwrap()
 }
@@ -250,10 +268,10 @@ fn main() {
     test_programs::use_native_counter();
     tidewater::main(|| {
         BEACON.light();
-        while mode() == "spin" {
-            (0..1 << 20).for_each(|_| BEACON.beat());
+        if mode() == "spin" {
+            spin();
         }
-        let pages = 32 << (rank() % 4 * 2);
+        let pages = if rank() == LARGE_RANK { LARGE_PAGES } else { 32 << (rank() % 4 * 2) };
         let (heap, versions) = (vec![1; pages * PAGE_WORDS], vec![1; pages]);
         let mut talker =
             Talker { state: 0, heap, versions, child: None, homes: Vec::new(), dismissed: false };

@@ -94,6 +94,7 @@ fn empty_offer(id: OfferId, charge_bytes: u64) -> Offer {
         mail_bytes,
         history: History::newborn(id.epoch),
         unchanged,
+        huge: Default::default(),
         urgency: tidewater_protocol::migration::Urgency::Requested,
     }
 }

@@ -48,7 +48,7 @@ pub(super) fn compile(mut compiler: Command, file: &str, name: &str) -> Result<P
     Ok(program)
 }
 
-fn stdout(command: &mut Command) -> Result<String> {
+pub(super) fn stdout(command: &mut Command) -> Result<String> {
     let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
     ensure!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
     Ok(String::from_utf8(output.stdout)?)

@@ -8,7 +8,7 @@ use crate::Node;
 use crate::replicas::{holder, serve};
 use crate::session::Session;
 use crate::transfers::buffers::chunk_buffer;
-use crate::transfers::errand::{CHUNK_BYTES, CalledOff};
+use crate::transfers::errand::{CHUNK_BYTES, CalledOff, huge_spans};
 use crate::transfers::streams::{Head, Opening, read_pages};
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -302,7 +302,7 @@ impl Plan {
         if !errand.query(move |session, key| session.reserve_for_restore(key, footprint)).await? {
             return Err(CalledOff);
         }
-        errand.prepare(self.patient.extents.clone()).await
+        errand.prepare(self.patient.extents.clone(), huge_spans(&head.present)).await
     }
 
     fn send_part(&self, part: Bytes) {

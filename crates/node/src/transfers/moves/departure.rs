@@ -34,6 +34,7 @@ impl Session {
             mail_bytes,
             history: copy.keeper.history(),
             unchanged: PageSet::default(),
+            huge: PageSet::default(),
             urgency,
         };
         let warm = copy.warm_nodes().any(|node| node == to.node);

@@ -67,7 +67,7 @@ impl Inflows {
 impl Inflow {
     /// Has the worker map the thread's extents, after which its pages may come.
     pub(super) async fn prepare(self: Arc<Self>, node: Arc<Node>, offer: Offer) {
-        if self.errand.prepare(offer.extents.clone()).await.is_err() {
+        if self.errand.prepare(offer.extents.clone(), offer.huge.clone()).await.is_err() {
             return self.refuse();
         }
         reach(Step::Accepted);

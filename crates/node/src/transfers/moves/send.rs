@@ -9,7 +9,7 @@ use super::stripes::Stripes;
 use crate::Node;
 use crate::session::Session;
 use crate::transfers::buffers::{Buffer, chunk_buffer};
-use crate::transfers::errand::{CalledOff, Errand};
+use crate::transfers::errand::{CalledOff, Errand, huge_spans};
 use crate::transfers::streams::{Offer, OfferId, Opening, Receipt, Shipment};
 use parking_lot::Mutex;
 use std::collections::{HashMap, VecDeque};
@@ -342,6 +342,7 @@ impl Lane<'_> {
             // From this scan on, a page that is written counts as hot. The next is the first that
             // `ship` takes, so it sees every write that could have overtaken a page in the berth.
             let scan = errand.scan().await?;
+            offer.huge = huge_spans(&scan.present);
             if warm {
                 offer.unchanged = scan.present.difference(&errand.unsaved()?);
             }

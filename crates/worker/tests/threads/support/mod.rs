@@ -389,12 +389,12 @@ impl Rig {
     fn fill(&self, place: usize, set: &PageSet, pages: &Pages) {
         let contents: Vec<_> =
             addresses(set).map(|address| &pages.contents[&address][..]).collect();
-        self.worker(place).memory().fill(set, &contents.concat()).unwrap();
+        self.worker(place).memory().fill(set, &contents.concat(), &PageSet::default()).unwrap();
     }
 
     pub async fn prepare(&mut self, id: ThreadId, place: usize) {
         let extents = self.seen(id).extents.clone();
-        self.ask(place, id, Command::Prepare { extents }).await;
+        self.ask(place, id, Command::Prepare { extents, huge: PageSet::default() }).await;
     }
 
     /// Moves a thread to the other worker, after some rounds of copying while it runs.
