@@ -1,10 +1,10 @@
 //! Frames between ranks: one stream for each pair, on [`port::ELASTIC`].
 //!
 //! ```text
-//! [ header | payload ]      or      [ header ] [ payload ]
+//! [ header | payload ]      or      [ header ] [ piece ] [ piece ] …
 //! ```
 //!
-//! A longer payload is a message of its own, so that it goes straight to and from the program's buffer.
+//! A longer payload is sent in messages of its own, so that it goes straight to and from the program's buffer.
 
 use crate::process::fatal;
 use alloc::vec::Vec;
@@ -13,6 +13,9 @@ use tidewater_abi::{GATE_ADDRESS, Gate, PROBE_SYSCALL, Receive, call, error, por
 
 const HEADER_BYTES: usize = 40;
 const INLINE_BYTES: usize = 60 << 10;
+/// A piece stays in the cache while it is hashed, copied and encrypted, and its receiver works on it while
+/// the next is prepared.
+const PIECE_BYTES: usize = 256 << 10;
 
 /// What a receive matches on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -167,7 +170,8 @@ impl Wire {
             frame.encode(credit_bytes, self.deadlock_bits).map(u64::to_le_bytes).as_flattened(),
         );
         self.outgoing.extend(if is_inline { payload } else { &[] });
-        for bytes in [&self.outgoing[..]].into_iter().chain((!is_inline).then_some(payload)) {
+        let pieces = (!is_inline).then(|| payload.chunks(PIECE_BYTES));
+        for bytes in [&self.outgoing[..]].into_iter().chain(pieces.into_iter().flatten()) {
             let arguments = [to.into(), port::ELASTIC, bytes.as_ptr() as u64, bytes.len() as u64];
             // SAFETY: the worker only reads the bytes, and only during the call.
             if unsafe { gate(call::SEND, arguments) } != Some(0) {
@@ -194,8 +198,10 @@ impl Wire {
     /// Must follow [`Self::next`], with room for exactly the payload.
     pub fn read(&self, sender: u32, payload: &mut [u8]) {
         if payload.len() <= INLINE_BYTES {
-            payload.copy_from_slice(&self.incoming[HEADER_BYTES..][..payload.len()]);
-        } else if receive(Some(sender), None, payload).is_err() {
+            return payload.copy_from_slice(&self.incoming[HEADER_BYTES..][..payload.len()]);
+        }
+        let mut pieces = payload.chunks_mut(PIECE_BYTES);
+        if pieces.any(|piece| receive(Some(sender), None, piece).is_err()) {
             fatal!("rank {sender} has ended in the middle of a message");
         }
     }

@@ -29,8 +29,8 @@ const CREDIT_BYTES: usize = WINDOW_BYTES / 4;
 const OVERHEAD_BYTES: usize = 128;
 /// An offer costs about as much as a message of this length.
 const SLIGHT_BYTES: usize = 2 * OVERHEAD_BYTES;
-/// Short enough that one part is on its way while the next is being copied.
-const PART_BYTES: usize = 256 << 10;
+/// Each part costs a packet for its header, and a copy at each end if its buffer has gaps.
+const PART_BYTES: usize = 1 << 20;
 /// What a rank may have asked for and not yet had. Its senders share that, so that one which is
 /// busy holds up no other, and each has at least the least.
 const ASKED_BYTES: usize = 2 << 20;

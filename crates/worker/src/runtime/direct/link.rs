@@ -17,6 +17,8 @@ use tidewater_protocol::wire::worker::LinkId;
 /// Frames are encrypted this much at a time, so that they are still in the cache when they are
 /// written, and so that the peer can work on one batch while the next is prepared.
 const BATCH_BYTES: usize = 120 << 10;
+/// Gathering writes of this length saves less than it costs to wake the thread that would do it.
+const LONG_BYTES: usize = 32 << 10;
 const READ_BYTES: usize = 2 * LARGEST_FRAME_BYTES;
 /// More than a stream's window holds. Beyond it mail is dropped, and its senders repeat it.
 const MOST_QUEUED_FRAMES: usize = 1 << 15;
@@ -63,6 +65,9 @@ impl Link {
     }
 
     pub fn queue(&self, frame: Frame) {
+        if matches!(&frame, Frame::Mail(packet) if packet.body.len() >= LONG_BYTES) {
+            self.burst.store(0, Relaxed);
+        }
         let mut outgoing = self.outgoing.lock();
         let queue = match frame != Frame::Hello && self.rings.as_ref().is_some_and(Rings::has_peer)
         {
