@@ -10,4 +10,4 @@
 
 **Test.** `huge-pages-zero-a-buffer.py`, `huge-pages-kill-the-worker.py` and `stray-write-zeroes-a-buffer.py` in `tests/cases/state`.
 
-**Cost.** On machines set to `always`, a program with a large working set has more TLB misses than it would natively. This was not measured. No format changed.
+**Cost.** On machines set to `always`, a program with a large working set has more TLB misses than it would natively. This was not measured. No format changed. Threads now get [huge pages where they are safe](../huge-pages.md).
