@@ -100,6 +100,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [The page pipeline](page-pipeline.md) | Streams are tasks on one bounded pool, and a large thread is striped over cores. |
 | [Huge pages](huge-pages.md) | Only dense spans are promoted, and writes are still tracked by small pages. |
 | [The crypto library](crypto-library.md) | aws-lc seals twice as fast as ring, and needs only gcc. |
+| [Long messages](long-messages.md) | Two attacks on a round trip of 1 MiB, neither of which showed a gain. |
 | [A message's path](message-path.md) | Where a round trip's time goes, and how the memory that mail takes is bounded. |
 | [Sharing cores](cores.md) | How waking threads get ahead of hungry ones, and where useful work is lost. |
 | [Short waits](short-waits.md) | A thread that is due a whole CPU keeps its core between short steps. Pinning and `nice` lost. |

@@ -19,6 +19,10 @@ Threads' mappings opt out, and the process has huge pages turned off except duri
 A thread promotes each of its bytes once in up to a third of its time, and anything more in a thirty-second. The first version only ended each step
 after 1 ms. One collapse sometimes took 6 ms or more, as explained below, and a thread then lost three quarters of its time for seven seconds.
 
+In one run of that version, with a checkpoint every 6 s, a random read of 1 GiB settled at 226 to 315 ns after 3 s, where a native heap in huge pages took 293 to 306.
+A mapped input settled at 266 to 334 ns after 8 s, against 242 to 274. Random updates took 11 to 36 ns between checkpoints, against 9.
+`cargo xtask bench micro-random-access` makes the same comparison.
+
 ## Tracking writes
 
 | option | outcome |
@@ -53,7 +57,8 @@ it has kept. The nodes' CPU seconds for one move of 1 GB:
 | huge pages with the fallback, in turn with those | 0.58 to 0.75 | 0.71 to 1.6, median 0.83 | 12 |
 
 So a node times those writes, and falls back to small pages while they are slow. In the last row it did so for over nine tenths of each thread.
-The target of 0.9 times a plain TCP copy is not shown on this machine.
+On 32 cores with a busy host, twelve moves of each kind took 2.4 to 3.7 s of CPU with small pages, and 2.6 to 3.4 with about half in huge ones.
+So no gain is shown, and the target of 0.9 times a plain TCP copy is missed.
 
 ## Not done
 
