@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tidewater_scheduler::Headroom;
+use tidewater_worker::allowed_cores;
 
 /// `/proc/stat` counts in hundredths of a second on every x86-64 kernel.
 const TICK_MS: u64 = 10;
@@ -54,9 +55,10 @@ impl Idleness {
     pub fn has_spare_core(&mut self) -> bool {
         let elapsed = self.read_at.elapsed();
         if elapsed >= Duration::from_millis(10 * TICK_MS) {
-            let now = read();
+            // A busy kernel stops looking for idle cores, so a fifth can stand idle while threads queue.
+            let (now, spare) = (read(), elapsed * (allowed_cores().len() as u32 / 4).max(1));
             self.has_spare_core = self.last.zip(now).is_some_and(|(last, now)| {
-                now.throttlings == last.throttlings && now.idle_time >= last.idle_time + elapsed
+                now.throttlings == last.throttlings && now.idle_time >= last.idle_time + spare
             });
             (self.read_at, self.last) = (Instant::now(), now);
         }

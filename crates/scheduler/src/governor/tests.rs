@@ -466,3 +466,15 @@ fn only_a_tenant_that_has_a_whole_machine_to_itself_goes_unpaced() {
     node.run(100);
     assert_eq!(is_paced(&node), [true; 3]);
 }
+
+#[test]
+fn time_that_the_kernel_kept_from_workers_is_soon_made_up_if_the_machine_has_it() {
+    let mut node = Node::new(1.5, &[1.0], &[(0, 100), (0, 100)]);
+    node.run(2000);
+    node.machine_cpus = 0.5;
+    let short: f64 = node.run(200).iter().sum();
+    node.machine_cpus = 64.0;
+    let after: f64 = node.run(1000).iter().sum();
+    let made_up = (after - 1.5) / (0.2 * (1.5 - short));
+    assert!((0.7..=1.0).contains(&made_up), "{made_up}");
+}
