@@ -3,7 +3,7 @@
 //! That work is free while the machine has cores to spare, since it then takes nothing from anybody.
 //! On a full machine it comes out of the node's capacity, so everybody would pay for one tenant's
 //! flood. There, work that passes an allowance comes out of that tenant's own share.
-//! Work that the kernel has timed has no allowance if it runs in the tenant's cgroup. Nor has it under a quota, for
+//! Work that the kernel has timed has no allowance on a node that offers all its cores. Nor has it under a quota, for
 //! a minute after the allowance was passed, or the edges of every wave of checkpoints would be free.
 
 use super::capacity::Capacity;
