@@ -78,6 +78,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [Short children](short-children.md) | A short child runs in its parent's worker, and becomes one entry of its log. |
 | [Starts, clocks and acks](cheap-threads.md) | A template skips glibc's CPUID traps, and a vDSO calls the gate. |
 | [Shares that the kernel keeps](kernel-shares.md) | On whole cores, each tenant has a cgroup, whose weight the node corrects by its lag. It is not yet the default. |
+| [Dips in the owner's share](dips-in-a-handover.md) | Seven causes of late dips in a handover, and why short jobs set `net_error`. |
 | [Charging](charging.md) | On a full machine, a tenant pays for the node's work on its behalf. |
 | [Fair share](fair-share.md) | CPU is handed over by weights, and threads move only to make possible what weights cannot do. |
 | [Shrinking](shrinking.md) | Each tenant gives up machines in a fixed order, so its checkpoints can lie where it will go. |

@@ -93,6 +93,10 @@ The master of a farm takes anyone's messages, and so never votes. When all have 
 in rounds and are saved only for cuts. Once a cut has been committed wholly within that stage, the job's state is valid for either kind of recovery, and the directory switches in one decision.
 A loss during the stage is recovered by the old kind. A rank that wants to spawn takes the job back through a like stage, for good.
 
+That cut made each of a spike's new jobs checkpoint two seconds into the handover, at 0.45 s of the nodes' CPU for each job of 33 MB. A rank that has never been
+saved now offers its birth instead. Its senders have kept all their mail for it, and its holders all its log, so that is valid beside any other rank's checkpoint.
+In 30,000 new seeds, 8,912 ranks rolled back to such a birth with no violation. The price is that a crash before the job's first checkpoint takes every rank back to the start.
+
 The alternative was to put children into the cut, so that every small job could recover as a whole from its birth. That would have made farms lose every worker's progress at each crash.
 
 ## How it is checked
