@@ -1,8 +1,8 @@
 //! The leader's background work, which is planning and trying again to place jobs: when it may be
 //! done, and which job is next.
 //!
-//! Invariant: however slow a plan is and however many jobs wait, that work takes no more than a
-//! quarter of the leader's time, so heartbeats and requests always have the rest.
+//! Invariant: however slow a plan is and however many jobs wait, each of the two takes no more than a
+//! quarter of the time. So neither starves the other, and heartbeats and requests always have the rest.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -17,15 +17,21 @@ const BURST: Duration = Duration::from_millis(50);
 const LONGEST_REST: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
-pub struct Backlog {
+pub struct Duty {
     /// When the work so far will have been paid for.
     paid_at: Duration,
+}
+
+#[derive(Default)]
+pub struct Backlog {
+    pub planning: Duty,
+    pub placing: Duty,
     /// No queue is empty.
     queues: BTreeMap<TenantId, VecDeque<JobId>>,
     last_served: Option<TenantId>,
 }
 
-impl Backlog {
+impl Duty {
     pub fn may_work(&self, now: Duration) -> bool {
         self.paid_at <= now + BURST * DUTY_DIVISOR
     }
@@ -34,7 +40,9 @@ impl Backlog {
         let paid_at = self.paid_at.max(began) + took * DUTY_DIVISOR;
         self.paid_at = paid_at.min(began + took + LONGEST_REST);
     }
+}
 
+impl Backlog {
     /// Queues a job that has not been tried yet, ahead of its tenant's others.
     pub fn push_front(&mut self, tenant: TenantId, job: JobId) {
         self.queues.entry(tenant).or_default().push_front(job);
@@ -69,11 +77,10 @@ mod tests {
     #[test]
     fn work_that_is_always_due_takes_a_quarter_of_the_time() {
         for took in [1, 60, 900].map(Duration::from_millis) {
-            let (mut backlog, mut now, mut busy) =
-                (Backlog::default(), Duration::ZERO, Duration::ZERO);
+            let (mut duty, mut now, mut busy) = (Duty::default(), Duration::ZERO, Duration::ZERO);
             while now < Duration::from_secs(100) {
-                if backlog.may_work(now) {
-                    backlog.charge(now, took);
+                if duty.may_work(now) {
+                    duty.charge(now, took);
                     (now, busy) = (now + took, busy + took);
                 } else {
                     now += Duration::from_millis(1);

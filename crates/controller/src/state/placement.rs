@@ -27,7 +27,7 @@ impl State {
             return;
         }
         self.place_new_jobs();
-        if !self.backlog.may_work(self.now) {
+        if !self.backlog.placing.may_work(self.now) {
             return;
         }
         let began = clock::now();
@@ -40,7 +40,7 @@ impl State {
                 break;
             }
         }
-        self.backlog.charge(self.now, clock::now() - began);
+        self.backlog.placing.charge(self.now, clock::now() - began);
     }
 
     /// Places the threads that this decision has left without a node, as far as there is time.

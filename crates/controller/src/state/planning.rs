@@ -61,7 +61,7 @@ impl State {
     pub fn is_plan_due(&self) -> bool {
         self.planner.get().is_some()
             && self.now >= self.next_plan
-            && self.backlog.may_work(self.now)
+            && self.backlog.planning.may_work(self.now)
     }
 
     /// It must be given back to [`State::apply_plan`] before it is lent again.
@@ -86,7 +86,7 @@ impl State {
         self.next_plan = self.next_plan.min(plan.next);
         self.poke_to_heartbeat
             .extend(plan.poke.into_iter().chain(take(&mut self.planner.unadvised)));
-        self.backlog.charge(began, self.now - began);
+        self.backlog.planning.charge(began, self.now - began);
         // The plan may have made room.
         self.backlog.refill(self.waiting_jobs());
     }
