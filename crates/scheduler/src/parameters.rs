@@ -34,6 +34,9 @@ pub const PAUSED_PART: f64 = 0.04;
 pub const MAJOR_PART: f64 = 0.15;
 /// The part of a node's memory that is used freely. The rest is for threads to grow into.
 pub const USABLE_MEMORY: f64 = 0.9;
+/// About the CPU time that a move takes on the two nodes: for the thread, and for each of its bytes.
+pub const MOVE_CPU_S: f64 = 0.002;
+pub const MOVE_CPU_S_PER_BYTE: f64 = 5e-9;
 
 /// Moves an exponential average, whose time constant is `memory_s`, towards a new reading.
 pub fn smooth(mean: &mut f64, reading: f64, elapsed_s: f64, memory_s: f64) {

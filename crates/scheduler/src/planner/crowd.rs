@@ -1,9 +1,11 @@
 //! Lets large jobs of several tenants that arrive together be placed together.
 //!
 //! Placed one by one, each would be spread for its share of that instant, and be shrunk as soon as
-//! the next came. The first cannot be told from a lone job, and never waits. Those that follow it
-//! closely wait for a lull, and are then placed with one another's demand in view.
+//! the next came. Those that follow another closely wait for a lull, and are then placed with one
+//! another's demand in view. The first cannot be told from a lone job. It waits only if it would have
+//! the cluster to itself, and for a tenth of the time that it would take to move its threads again.
 
+use crate::parameters::{MOVE_CPU_S, TOLERANCE, ratio};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::{JobId, TenantId};
@@ -26,13 +28,22 @@ pub struct Crowd {
 struct Member {
     tenant: TenantId,
     ranks: u64,
+    /// It waits until then even if no other job comes.
+    expects_others_until: Duration,
     /// `None` once it has been let go.
     waits_until: Option<Duration>,
 }
 
 impl Crowd {
-    /// Whether a job that asks to be placed should ask again later.
-    pub fn holds_back(&mut self, now: Duration, job: JobId, tenant: TenantId, ranks: u64) -> bool {
+    /// Whether a job that asks to be placed should ask again later. `idle_cpus` gives the cluster's
+    /// CPUs if most of them are idle.
+    pub fn holds_back(
+        &mut self,
+        now: Duration,
+        (job, tenant): (JobId, TenantId),
+        ranks: u64,
+        idle_cpus: impl FnOnce() -> Option<f64>,
+    ) -> bool {
         if ranks < LARGE_JOB {
             return false;
         }
@@ -40,9 +51,13 @@ impl Crowd {
         let member = self.members.entry(job).or_insert_with(|| {
             let before = arriving(self.latest.replace((now, tenant)));
             let follows = before.is_some_and(|(_, other)| other != tenant);
-            Member { tenant, ranks, waits_until: follows.then_some(now + LONGEST_WAIT) }
+            let moving_s = ratio(ranks as f64 * MOVE_CPU_S, idle_cpus().unwrap_or(0.0));
+            let patience = Duration::from_secs_f64(TOLERANCE * moving_s);
+            let waits_until = (follows || patience > LULL).then_some(now + LONGEST_WAIT);
+            Member { tenant, ranks, expects_others_until: now + patience, waits_until }
         });
-        member.waits_until.take_if(|until| now >= *until || arriving(self.latest).is_none());
+        let is_over = now >= member.expects_others_until && arriving(self.latest).is_none();
+        member.waits_until.take_if(|until| now >= *until || is_over);
         member.waits_until.is_some()
     }
 

@@ -248,6 +248,35 @@ fn arrive_together(are_few: fn(&[u64]) -> bool) {
 }
 
 #[test]
+fn a_job_that_would_be_slow_to_move_starts_on_its_share_beside_slivers_that_come_just_after() {
+    let mut world = World::uniform(120, 0.012, &[&[6.0][..], &[1.0; 12]].concat());
+    let first = world.admit(0, 7000, Habit::Busy, CpuNeed::Level(1));
+    let place = |world: &mut World| world.place_ranks(first, |_, _| Thread::newborn(MB));
+    assert_eq!(place(&mut world), Err(Wait::Crowd));
+    world.run(0.5);
+    world.submit_together(1..13, 1000, MB, Habit::Busy);
+    world.run(0.4);
+    place(&mut world).unwrap();
+    world.run(5.0);
+    assert!(world.nodes_of(first).len() < 80, "{}", world.picture());
+}
+
+#[test]
+fn threads_that_have_gone_to_sleep_are_not_moved_to_relieve_a_node() {
+    let mut world = World::uniform(8, 1.0, &[1.0, 1.0]);
+    let sleepers = world.submit(0, 200, 8 * MB, Habit::Busy);
+    world.run(5.0);
+    world.set_habit(sleepers, Habit::Asleep);
+    world.run(60.0);
+    let (moved, busy) = (world.threads_moved[0], world.submit(1, 1, MB, Habit::Busy));
+    world.planner.pin(world.now, busy);
+    let node = world.nodes_of(busy)[0].0 as usize;
+    world.admit_to(node, busy, Thread { id: ThreadId(1), ..Thread::newborn(MB) });
+    world.run(10.0);
+    assert_eq!(world.threads_moved[0], moved, "{}", world.picture());
+}
+
+#[test]
 fn the_next_children_get_the_cpus_of_those_that_have_just_finished() {
     let nodes = (0..).zip([2.25, 0.5, 0.25]).map(|(id, cpus)| Node::new(id, cpus, 1000 * MB));
     let mut world = World::new(nodes, &[1.0, 4.0]);

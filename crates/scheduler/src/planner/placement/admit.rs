@@ -89,7 +89,10 @@ fn place_apart(layout: &mut Layout, like: &Lot, each: &Load, mut left: u64) {
     let due_cpus =
         if layout.survey.jobs[like.job].is_spread { f64::INFINITY } else { left as f64 * each.due };
     let (mut cpus, mut room) = (0.0, 0);
-    while (offers.len() < WIDTH || cpus < due_cpus || room < left)
+    // A share that whole nodes hold within the tolerance needs no more. It would leave scraps on each, for others to be scattered over.
+    let due_nodes = ratio(due_cpus, layout.survey.cpus) * layout.loads.len() as f64;
+    let width = if all.len() > 2 * WIDTH && due_nodes * TOLERANCE > 1.0 { 0 } else { WIDTH };
+    while (offers.len() < width || cpus < due_cpus || room < left)
         && let Some(Reverse((crowding, at))) = all.pop()
     {
         let site_cpus = layout.survey.sites[at].cpus;

@@ -7,7 +7,8 @@ use super::gaps::Gaps;
 use super::layout::{Layout, Load};
 use super::{least, payoff};
 use crate::parameters::{
-    CONFIRM_S, DEAD_BAND, MEMORY_S, READING_S, TOLERANCE, USABLE_MEMORY, WIDTH, ratio, smooth,
+    CONFIRM_S, DEAD_BAND, MEMORY_S, MOVE_CPU_S, MOVE_CPU_S_PER_BYTE, PAYBACK_S, READING_S,
+    TOLERANCE, USABLE_MEMORY, WIDTH, ratio, smooth,
 };
 use crate::planner::survey::{Site, Work};
 use std::collections::{BTreeSet, VecDeque};
@@ -163,6 +164,7 @@ impl Scale {
             || job.young
             || (job.rigid && job.is_unmeasured)
             || self.of(&layout.each[index]) < 1e-9
+            || is_dormant(layout, index)
         {
             return false;
         }
@@ -297,6 +299,16 @@ fn pause_s(layout: &Layout, index: usize) -> f64 {
     (CONFIRM_S + crossing_s) * if job.coupled { 1.0 } else { 0.5 } * (1.0 + job.moves).powi(2)
 }
 
+/// Whether a lot's threads sleep so much that moving one would take more CPU than it frees. Moves also wake
+/// threads and slow their nodes, so they would call for more of themselves.
+fn is_dormant(layout: &Layout, index: usize) -> bool {
+    let (lot, job) = (&layout.survey.lots[index], layout.job_of(index));
+    // On one node, a single thread that wakes makes all the others seem busy.
+    let usual = ratio(job.demand, job.threads as f64).max(job.waking_demand / 4.0);
+    let demand = if lot.thread.is_some() { lot.demand.max(usual) } else { usual };
+    demand < ((MOVE_CPU_S + lot.bytes * MOVE_CPU_S_PER_BYTE) / PAYBACK_S).min(TOLERANCE / 4.0)
+}
+
 /// How many more CPUs would be busy if so much demand went from one site to another.
 fn busy_gain(layout: &Layout, from: usize, to: usize, demand: f64) -> f64 {
     let change = |site: usize, more: f64| {
@@ -320,7 +332,11 @@ pub fn fill(layout: &mut Layout) {
                 !job.is_spread && (job.is_major || layout.survey.tenants[job.tenant].will_contend())
             }
         };
-        layout.may_move(lot) && !job.young && is_worth_it && job.believed >= job.demand / 2.0
+        layout.may_move(lot)
+            && !is_dormant(layout, lot)
+            && !job.young
+            && is_worth_it
+            && job.believed >= job.demand / 2.0
     };
     let crowded = layout.sites().filter(|&site| queued(layout, site) > 0.0);
     let lots = Vec::from_iter(crowded.flat_map(|site| layout.staying(site)).filter(may_go));

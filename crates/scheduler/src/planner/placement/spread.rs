@@ -6,7 +6,7 @@
 use super::{Layout, least};
 use crate::parameters::{DEAD_BAND, MANY_THREADS, READING_S, TOLERANCE, WIDTH, ratio};
 use crate::planner::retreat::FAN_OUT;
-use crate::planner::survey::{Lot, Site, Survey, Work};
+use crate::planner::survey::{Lot, Site, Standing, Survey, Work};
 use std::collections::BTreeSet;
 
 const PACKED: &str = "its tenant's share fits on fewer machines";
@@ -39,11 +39,15 @@ pub fn choose_spread_jobs(survey: &mut Survey, is_any_packed: bool) {
             job.awake_demand() * ratio((job.threads + job.lost_ranks) as f64, job.threads as f64);
     }
     let nodes = survey.sites.iter().filter(|site| !site.draining).count();
+    let is_sliver = |it: &&Standing| it.contends() && it.potential <= TOLERANCE * survey.cpus;
+    let slivers_cpus: f64 = survey.tenants.iter().filter(is_sliver).map(|it| it.entitled).sum();
     let is_spread = |job: &Work| {
         let (tenant, (threads, demand)) = (&survey.tenants[job.tenant], free[job.tenant]);
         // Each node that it is on costs a worker, so a sliver of a large cluster is not spread over it all.
         let least_part = if survey.is_sparse(job) { 0.5 } else { TOLERANCE };
-        let is_wide = nodes <= WIDTH || tenant.potential > least_part * survey.cpus;
+        // Nor is one that slivers outweigh. It would share every node, and nearly all its threads would move when it shrank.
+        let is_wide =
+            nodes <= WIDTH || tenant.potential > (least_part * survey.cpus).max(slivers_cpus);
         let is_busy = ratio(job.awake_demand(), job.threads as f64)
             > TOLERANCE * ratio(demand, threads as f64);
         let is_hungry = demand >= (2.0 * tenant.potential).max(survey.cpus);
