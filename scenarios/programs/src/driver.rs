@@ -41,6 +41,8 @@ pub struct Options {
     /// Every rank sleeps through every other spell of this many seconds, counted from `since`.
     naps_s: Option<f64>,
     since: f64,
+    /// Every rank only holds its heap, and sleeps until the deadline.
+    asleep: bool,
     /// The ranks to do without a cluster, and the processors to do them on.
     native: Option<(u64, u64)>,
     /// Which of those processors this process is.
@@ -60,6 +62,7 @@ impl Options {
             rewritten_percent: args.opt_value_from_str("--rewritten-percent")?.unwrap_or(10),
             passes: args.opt_value_from_str("--passes")?.unwrap_or(1),
             checkpoint: args.contains("--checkpoint"),
+            asleep: args.contains("--asleep"),
             lockstep: args.contains("--lockstep"),
             sweep: args.contains("--sweep"),
             native: args.opt_value_from_str("--native")?.zip(args.opt_value_from_str("--cpus")?),
@@ -139,6 +142,9 @@ fn run_rank<W: Work>(options: &Options, work: &W) {
     }
     // Large ranks would otherwise still be filling their heaps long after the small ones.
     agree(|| true);
+    if options.asleep {
+        clock::sleep_until(options.deadline);
+    }
 
     let mut tree = Tree::new();
     let mut report_at = 0.0;
