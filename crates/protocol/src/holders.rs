@@ -97,6 +97,12 @@ impl Roster {
         self.spread(old) < self.spread(new)
     }
 
+    /// The other nodes that are up, in the order of their ids from this one, and round again.
+    pub fn live_after(&self, node: NodeId) -> impl DoubleEndedIterator<Item = &Member> {
+        let ring = self.members.range(node..).chain(self.members.range(..node));
+        ring.map(|(_, member)| member).filter(move |it| it.id != node && it.session.is_some())
+    }
+
     pub fn is_draining(&self, node: NodeId) -> bool {
         self.get(node).is_some_and(|member| member.draining)
     }

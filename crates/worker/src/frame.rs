@@ -17,6 +17,7 @@ pub struct Greeting {
     pub remote_inputs: Vec<tidewater_model::objects::RemoteInput>,
     pub runners: usize,
     pub short_slices: bool,
+    pub timer_slack: std::time::Duration,
     pub cgroup: Option<std::path::PathBuf>,
     pub dirty_tracking: bool,
     /// The node may free any block of the cache of files, so that must be guarded by a userfaultfd.

@@ -130,6 +130,7 @@ impl State {
             cpu_s: by_tenant(&report.cpu.used),
             spun_s: by_tenant(&report.cpu.spun),
             charged_s: by_tenant(&report.cpu.charged_timed),
+            cores: report.cpu.cores,
             counters: counters(report.counters),
         }
     }

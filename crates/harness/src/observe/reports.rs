@@ -3,7 +3,7 @@
 use super::Recorder;
 use crate::{
     scenario::Fault,
-    trace::{NodeView, Outage, Sample, Sent, Span, Trace, View},
+    trace::{Host, NodeView, Outage, Sample, Sent, Span, Trace, View},
 };
 use std::collections::HashMap;
 use tidewater_client::Client;
@@ -12,6 +12,9 @@ use tidewater_model::api::{JobInfo, NodeInfo, NodeState};
 const PERIOD_S: f64 = 0.05;
 
 type Series = Vec<(f64, Vec<f64>)>;
+/// The columns of [`History::cores_s`].
+const IDLE: usize = 0;
+const OWN: usize = 1;
 
 /// A node's counters start again with each session. These do not.
 #[derive(Default)]
@@ -24,6 +27,8 @@ pub struct History {
     spun_s: Series,
     /// And for the node's timed work that it took out of the tenant's share.
     charged_s: Series,
+    /// Its cores' idle time and its own process's time, in the place of tenants. Empty unless it reports them.
+    cores_s: Series,
     /// From each lost session's last report to the next one's first, by the same clock.
     absences: Vec<Span>,
 }
@@ -113,6 +118,13 @@ impl History {
                 }
             }
             self.cpu_s.push((info.reported_at, totals));
+            if let Some(now) = info.cores {
+                let before = last.cores.filter(|_| same_session).unwrap_or(now);
+                let mut totals = self.cores_s.last().map_or(vec![0.0; 2], |it| it.1.clone());
+                totals[IDLE] += now.idle_s - before.idle_s;
+                totals[OWN] += now.node_s - before.node_s;
+                self.cores_s.push((info.reported_at, totals));
+            }
             for (series, now, before) in [
                 (&mut self.spun_s, &info.spun_s, &last.spun_s),
                 (&mut self.charged_s, &info.charged_s, &last.charged_s),
@@ -168,14 +180,19 @@ pub fn add_reported(samples: &mut [Sample], histories: &[History], began_at: f64
 /// `began_at` is the start of the timeline by the cluster's clock.
 pub fn samples(trace: &Trace, histories: &[History], began_at: f64) -> Vec<Sample> {
     let sample = |view: &View| {
-        let total = |tenant| {
-            histories.iter().map(|it| total_at(&it.cpu_s, tenant, began_at + view.at)).sum()
+        let total = |of: fn(&History) -> &Series, column| -> f64 {
+            histories.iter().map(|it| total_at(of(it), column, began_at + view.at)).sum()
         };
-        Sample {
-            at: view.at,
-            cpu_s: (0..trace.tenants.len()).map(total).collect(),
-            ..Sample::default()
-        }
+        let cpu_s = Vec::from_iter((0..trace.tenants.len()).map(|at| total(|it| &it.cpu_s, at)));
+        let (idle_s, own_s) = (total(|it| &it.cores_s, IDLE), total(|it| &it.cores_s, OWN));
+        let host = histories.iter().all(|it| !it.cores_s.is_empty()).then(|| Host {
+            idle_s,
+            workers_cpu_s: cpu_s.iter().sum(),
+            runtime_cpu_s: own_s,
+            throttled_cpu_s: own_s,
+            ..Host::default()
+        });
+        Sample { at: view.at, cpu_s, host, ..Sample::default() }
     };
     trace.views.iter().map(sample).collect()
 }
@@ -196,6 +213,7 @@ pub fn outages(histories: &[History], began_at: f64, ended_s: f64) -> Vec<Outage
 #[cfg(test)]
 mod tests {
     use super::*;
+    use tidewater_model::api::CoreTimes;
 
     fn history(reports: &[(Option<u32>, f64)]) -> History {
         let mut history = History::default();
@@ -220,11 +238,24 @@ mod tests {
                 cpu_s: Default::default(),
                 spun_s: Default::default(),
                 charged_s: Default::default(),
+                cores: session.filter(|_| reported_at > 0.0).map(|session| CoreTimes {
+                    idle_s: f64::from(session) * 1e3 + reported_at / 2.0,
+                    node_s: reported_at / 4.0,
+                }),
                 counters: Default::default(),
             };
             history.add(info, &HashMap::new());
         }
         history
+    }
+
+    #[test]
+    fn the_cores_times_are_summed_from_the_runs_start_and_across_a_reboot() {
+        let steady = history(&[(Some(1), 100.0), (Some(1), 116.0)]);
+        let rebooted = [(Some(2), 100.0), (Some(2), 102.0), (Some(3), 106.0), (Some(3), 108.0)];
+        let trace = Trace { views: vec![View { at: 8.0, ..View::default() }], ..Trace::default() };
+        let host = samples(&trace, &[steady, history(&rebooted)], 100.0)[0].host.unwrap();
+        assert_eq!((host.idle_s, host.runtime_cpu_s), (6.0, 3.0));
     }
 
     #[test]

@@ -69,7 +69,19 @@ pub struct NodeInfo {
     /// It is by the kernel's accounting too, and no part of `cpu_s`.
     #[serde(default)]
     pub charged_s: BTreeMap<String, f64>,
+    /// Given by a node that offers all the cores that it may run on.
+    #[serde(default)]
+    pub cores: Option<CoreTimes>,
     pub counters: NodeCounters,
+}
+
+/// Running totals for a node's cores, by the kernel's accounting. What is neither here nor in `cpu_s` went to
+/// other processes, the kernel or the hypervisor.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CoreTimes {
+    pub idle_s: f64,
+    /// Used by the node's own process, without its workers.
+    pub node_s: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -14,8 +14,8 @@ mod overview;
 mod tenant;
 
 pub use cluster::{
-    ArrivalInfo, ClusterInfo, Decision, Drained, Effort, NodeCounters, NodeInfo, NodeJob,
-    NodeState, ShareInfo,
+    ArrivalInfo, ClusterInfo, CoreTimes, Decision, Drained, Effort, NodeCounters, NodeInfo,
+    NodeJob, NodeState, ShareInfo,
 };
 pub use health::{Health, PartHealth};
 pub use job::{

@@ -84,6 +84,8 @@ async fn join(node: &Node) -> (Seat, Duration) {
 async fn renew(node: &Node, session: &Handle, lease: Duration, urge: &Notify) {
     let (mut deadline, mut turn) = (None, Turn::default());
     let mut trimmed = (Duration::ZERO, Counters::default(), 0);
+    let busy_interval = BUSY_INTERVAL + crate::cpu::timer_slack(node.spec.cpus);
+    let trim_interval = crate::cpu::chore_interval(TRIM_INTERVAL, node.spec.cpus);
     let mut unanswered = FuturesUnordered::new();
     while let Some(mut heartbeat) = session.query(Session::heartbeat).await {
         turn.number += 1;
@@ -95,7 +97,7 @@ async fn renew(node: &Node, session: &Handle, lease: Duration, urge: &Notify) {
         let (counters, memory_bytes) =
             (heartbeat.report.counters, heartbeat.report.memory.used_bytes);
         let busy_since = (counters, memory_bytes) != (trimmed.1, trimmed.2);
-        if busy_since && sent > trimmed.0 + TRIM_INTERVAL {
+        if busy_since && sent > trimmed.0 + trim_interval {
             trimmed = (sent, counters, memory_bytes);
             tokio::task::spawn_blocking(trim_heap);
         }
@@ -118,7 +120,7 @@ async fn renew(node: &Node, session: &Handle, lease: Duration, urge: &Notify) {
                     node.controllers.be_sent_to(advice.steward.as_deref());
                     session.post(move |session| session.on_advice(advice));
                 }
-                let interval = if idle { lease / 6 } else { BUSY_INTERVAL.min(lease / 6) };
+                let interval = if idle { lease / 6 } else { busy_interval.min(lease / 6) };
                 // A late answer has brought little lease, but a slow leader must not be hurried.
                 interval.saturating_sub(lease_clock() - sent).max(interval / 2)
             }

@@ -42,25 +42,22 @@ impl Pings {
     }
 }
 
-/// Whom a node pings, of the `live` ones in order. The one before it is among them, or the first node on
+/// Whom a node pings, of the `ring` of live ones that begins after it. The one before it is among them, or the first node on
 /// each side of a partition would be pinged only from the other.
-fn peers_of<T>(here: NodeId, live: impl Iterator<Item = (NodeId, T)>) -> impl Iterator<Item = T> {
-    let others = live.filter(|(id, _)| *id != here);
-    let (mut ring, before): (Vec<_>, Vec<_>) = others.partition(|(id, _)| *id > here);
-    ring.extend(before);
-    let predecessor = ring.pop();
-    ring.into_iter().take(FOLLOWERS).chain(predecessor).map(|(_, peer)| peer)
+fn peers_in<T>(mut ring: impl DoubleEndedIterator<Item = T>) -> impl Iterator<Item = T> {
+    let predecessor = ring.next_back();
+    ring.take(FOLLOWERS).chain(predecessor)
 }
 
 impl Session {
     /// Sends the pings that are due.
     pub fn ping_peers(&mut self) {
-        let live = self.roster.all_live().map(|member| (member.id, member));
+        let interval = crate::cpu::chore_interval(PING_EVERY, self.node.spec.cpus);
         let mut known = std::mem::take(&mut self.pings.0);
-        for member in peers_of(self.seat.node, live) {
+        for member in peers_in(self.roster.live_after(self.seat.node)) {
             let seat = Seat { node: member.id, session: member.session.expect("it is live") };
             let peer = self.pings.0.entry(seat).or_insert(known.remove(&seat).unwrap_or_default());
-            if peer.is_in_flight || peer.pinged_at.is_some_and(|at| at.elapsed() < PING_EVERY) {
+            if peer.is_in_flight || peer.pinged_at.is_some_and(|at| at.elapsed() < interval) {
                 continue;
             }
             (peer.is_in_flight, peer.pinged_at) = (true, Some(Instant::now()));
@@ -83,8 +80,7 @@ impl Session {
 
 #[test]
 fn every_node_is_pinged_from_its_own_side_of_a_partition() {
-    let pings =
-        |from, to| peers_of(NodeId(from), (0..12).map(|id| (NodeId(id), id))).any(|it| it == to);
+    let pings = |from: u32, to| peers_in((from + 1..12).chain(0..from)).any(|it| it == to);
     for side in (2..=10).flat_map(|cut| [0..cut, cut..12]) {
         assert!(side.clone().all(|to| side.clone().any(|from| pings(from, to))), "{side:?}");
     }

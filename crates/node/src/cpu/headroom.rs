@@ -7,6 +7,7 @@ use std::{
     ops::Range,
     time::{Duration, Instant},
 };
+use tidewater_model::api::CoreTimes;
 use tidewater_scheduler::Headroom;
 use tidewater_worker::allowed_cores;
 
@@ -31,6 +32,13 @@ pub fn read() -> Option<Headroom> {
         own_queued,
         ..Headroom::default()
     })
+}
+
+/// `None` if the node offers fewer CPUs than it may run on, since their idle time is then not its own.
+pub fn core_times(cpus: f64) -> Option<CoreTimes> {
+    let allowed = sched_getaffinity(None).ok().filter(|it| f64::from(it.count()) <= cpus)?;
+    let idle_s = parse(&read_to_string("/proc/stat").ok()?, &allowed, IDLE).as_secs_f64();
+    Some(CoreTimes { idle_s, node_s: crate::cpu::spending::cpu_time().as_secs_f64() })
 }
 
 /// How long the calling thread has waited for a processor, and how often it has been given one.

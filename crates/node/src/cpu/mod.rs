@@ -25,6 +25,17 @@ pub fn wants_short_slices(cpus: f64) -> bool {
     cpus >= 0.1
 }
 
+/// On such a node threads run for 2 ms, and then wait this long for more. Waking in between, with
+/// cold caches, would take most of its CPU.
+pub fn timer_slack(cpus: f64) -> Duration {
+    Duration::from_secs_f64(if wants_short_slices(cpus) { 0.0 } else { (0.002 / cpus).min(0.25) })
+}
+
+/// How often a chore is done. Such a node does it less often, or its chores would take half of what it offers.
+pub fn chore_interval(usual: Duration, cpus: f64) -> Duration {
+    if wants_short_slices(cpus) { usual } else { 4 * usual }
+}
+
 /// While it lasts, this kernel thread and any that it starts take a core as soon as they wake.
 /// It is for work that a stopped thread is waiting for.
 pub struct Prompt(());
@@ -251,6 +262,7 @@ impl Session {
             charged_timed: self.cpu.governor.charged_timed(),
             unsaved: Vec::new(),
             undelivered: self.cpu.governor.undelivered(),
+            cores: headroom::core_times(self.node.spec.cpus),
         };
         report.unsaved = self.node.unsaved_use.lock().read(lease_clock(), report.served());
         report

@@ -62,6 +62,7 @@ impl Session {
         let (serial, handle, deadline) =
             (self.serial(), self.handle.clone(), self.fence.deadline());
         let is_fenced = self.fence.is_fenced();
+        let timer_slack = crate::cpu::timer_slack(self.node.spec.cpus);
         let runners = self.node.spec.cpus.ceil() as usize;
         let short_slices = crate::cpu::wants_short_slices(self.node.spec.cpus);
         let (clock_origin, machine) = (self.node.clock.origin(), self.node.spec.machine.clone());
@@ -85,6 +86,7 @@ impl Session {
             inputs: &files.inputs,
             remote: remote.as_ref(),
             runners,
+            timer_slack,
             short_slices,
             cgroup,
             backlogs: backlogs.unwrap_or_default(),

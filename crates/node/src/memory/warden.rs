@@ -148,7 +148,7 @@ impl Session {
         if now < self.warden.next_round {
             return self.recall_from_file_caches();
         }
-        self.warden.next_round = now + ROUND;
+        self.warden.next_round = now + crate::cpu::chore_interval(ROUND, self.node.spec.cpus);
         // Patrols are counted, not timed, so a pause of the whole node makes nobody late.
         let patrol = now >= self.warden.next_patrol && !self.fence.is_fenced();
         if patrol {

@@ -173,6 +173,8 @@ struct Held {
 pub struct Effects {
     /// Any clock that is monotonic for as long as the thread stays in this worker.
     pub now: Duration,
+    /// How late this worker's timers may fire. Its peers' are taken to be the same.
+    pub timer_slack: Duration,
     /// How much more mail the worker has room for, if there is a limit.
     pub free_bytes: Option<u64>,
     /// The length of a message that was held up by that.
@@ -201,7 +203,7 @@ impl Effects {
     }
 
     fn post(&mut self, from: Identity) -> Post<'_> {
-        Post { from, now: self.now, packets: &mut self.packets }
+        Post { from, now: self.now, timer_slack: self.timer_slack, packets: &mut self.packets }
     }
 }
 

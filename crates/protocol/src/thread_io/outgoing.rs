@@ -261,7 +261,8 @@ impl Outgoing {
             self.probe(key, standing, post);
         }
         self.probe_at = self.backoff(key, standing).map(|backoff| {
-            let at = post.now + backoff.after(self.tries);
+            // An ack waits for the receiver's timer.
+            let at = post.now + backoff.after(self.tries) + 3 * post.timer_slack;
             self.probe_at.map_or(at, |earlier| earlier.min(at))
         });
     }

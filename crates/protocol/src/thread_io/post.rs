@@ -48,6 +48,7 @@ pub struct Identity {
 pub struct Post<'a> {
     pub from: Identity,
     pub now: Duration,
+    pub timer_slack: Duration,
     pub packets: &'a mut Vec<Packet>,
 }
 

@@ -55,6 +55,8 @@ pub struct Setup<'a> {
     pub runners: usize,
     /// Whether its kernel threads start with [`Slice::Short`].
     pub short_slices: bool,
+    /// How late its timers may fire, so that one wake-up serves many. With any, mail also leaves once a tick.
+    pub timer_slack: Duration,
     /// The list of threads of a cgroup, which it enters as it starts.
     pub cgroup: Option<PathBuf>,
     /// What it has yet to read is added to this.
@@ -160,6 +162,7 @@ impl Worker {
             inputs,
             remote_inputs: setup.remote.map_or_else(Vec::new, |remote| remote.inputs.to_vec()),
             runners: setup.runners.max(1),
+            timer_slack: setup.timer_slack,
             short_slices: setup.short_slices,
             cgroup: setup.cgroup,
             dirty_tracking,

@@ -40,7 +40,8 @@ pub struct Courier {
 
 impl Courier {
     pub fn new(world: &'static World) -> Self {
-        let (fx, rounds, for_node, unflushed, ready_links) = Default::default();
+        let (rounds, for_node, unflushed, ready_links) = Default::default();
+        let fx = Effects { timer_slack: world.timers.slack, ..Effects::default() };
         Self { world, fx, rounds, for_node, unflushed, ready_links, has_news: false, woken: 0 }
     }
 

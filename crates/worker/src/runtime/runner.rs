@@ -97,6 +97,7 @@ impl Runner {
     }
 
     fn await_clearance(&mut self) {
+        self.send_mail_and_news();
         loop {
             if !self.cleared {
                 self.set_timer(TICK);
@@ -116,6 +117,7 @@ impl Runner {
     }
 
     fn rest(&mut self) {
+        self.send_mail_and_news();
         // The timer is left on until it fires, since most rests are shorter than a tick.
         while !match &mut self.porter {
             Some(porter) => porter.rest(self.world, &mut self.courier),
@@ -187,7 +189,7 @@ impl Runner {
         }
         self.courier.leave(slot, seat);
         self.courier.make_rounds();
-        self.send_mail_and_news();
+        self.send_unless_gathering();
     }
 
     fn run_thread(&mut self, slot: &Arc<Slot>, seat: &mut Seat) -> Leaving {
@@ -224,7 +226,7 @@ impl Runner {
             let woken_before = self.courier.woken;
             self.mind_the_door();
             self.courier.make_rounds();
-            self.send_mail_and_news();
+            self.send_unless_gathering();
             if self.courier.woken > woken_before {
                 if seat.handoffs < HANDOFFS_TO_TRUST || woke_at.is_some() {
                     self.world.queue.find_runners(mem::take(&mut self.courier.woken));
@@ -261,6 +263,13 @@ impl Runner {
             };
         }
         leaving
+    }
+
+    /// A worker whose timers have slack is in no hurry, and writes only at each tick and before it rests.
+    fn send_unless_gathering(&mut self) {
+        if self.world.timers.slack.is_zero() {
+            self.send_mail_and_news();
+        }
     }
 
     fn send_mail_and_news(&mut self) {

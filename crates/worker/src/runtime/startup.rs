@@ -5,11 +5,12 @@
 
 use super::control::{Control, node_is_gone};
 use super::direct::Links;
+use super::timers::Timers;
 use super::{World, pacer::Pacer, run_queue::RunQueue, runner::Runner, sandbox, uplink::Uplink};
 use crate::file_cache::FileCache;
 use crate::frame::{self, Greeting};
 use crate::job_files::{self, JobFiles};
-use crate::kernel::{descriptors, huge_pages, tracker::Tracker};
+use crate::kernel::{descriptors, huge_pages, lease_clock, tracker::Tracker};
 use crate::remote_inputs::RemoteFiles;
 use crate::shared_page::SharedPage;
 use crate::thread::Program;
@@ -85,7 +86,7 @@ fn start() -> Result<Infallible> {
         queue: RunQueue::new(greeting.runners, page),
         pacer: Pacer::new(page),
         reclaimer: Default::default(),
-        timers: Default::default(),
+        timers: Timers::new(greeting.timer_slack, lease_clock()),
         uplink: Uplink::new(socket)?,
         links: Links::new(link_hatch)?,
     }));

@@ -84,6 +84,14 @@ async fn mail_arrives_while_both_ends_move() {
 }
 
 #[tokio::test]
+async fn mail_arrives_between_workers_whose_timers_have_slack() {
+    let plan = Plan::new(rust("storm"), &["60"]).ranks(3);
+    let mut rig = Plan { timer_slack: Duration::from_millis(20), ..plan }.start();
+    rig.shuffle().await;
+    assert_eq!(rig.succeed().await, "rank 0 received 180\n");
+}
+
+#[tokio::test]
 async fn a_thread_that_runs_ahead_of_its_pages_waits_for_just_those_it_needs() {
     if !tidewater_worker::probe().post_copy {
         return eprintln!("skipped: this kernel cannot land a thread with pages missing");

@@ -22,6 +22,7 @@ pub struct Plan {
     pub job: Job,
     pub inputs: Vec<PathBuf>,
     pub runners: usize,
+    pub timer_slack: Duration,
     pub tracked: bool,
     /// No thread is granted more.
     pub quota_bytes: u64,
@@ -55,7 +56,15 @@ impl Plan {
             task: None,
             machine_bytes: None,
         };
-        Self { program, job, inputs: Vec::new(), runners: 2, tracked: true, quota_bytes: u64::MAX }
+        Self {
+            program,
+            job,
+            inputs: Vec::new(),
+            runners: 2,
+            timer_slack: Duration::ZERO,
+            tracked: true,
+            quota_bytes: u64::MAX,
+        }
     }
 
     pub fn ranks(mut self, ranks: u64) -> Self {
@@ -85,6 +94,7 @@ impl Plan {
                 program: &program,
                 inputs: &inputs,
                 runners: self.runners,
+                timer_slack: self.timer_slack,
                 short_slices: true,
                 cgroup: None,
                 backlogs: Default::default(),
