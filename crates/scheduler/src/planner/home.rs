@@ -14,7 +14,7 @@
 use super::survey::{Standing, Survey, Work};
 use crate::parameters::{
     CONFIRM_S, DEAD_BAND, HORIZON_S, LAG_BOUND_S, MEMORY_S, READING_S, TOLERANCE, USABLE_MEMORY,
-    ratio, smooth,
+    WIDTH, ratio, smooth,
 };
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -202,7 +202,11 @@ impl Home {
             self.cooldown_s - elapsed_s
         };
 
-        let part = ratio(standing.lasting, survey.cpus);
+        // One of many jobs that arrive together is entitled to more, for a moment, than the nodes that it starts on.
+        let own = || survey.jobs.iter().filter(|it| it.tenant == tenant);
+        let held_part = ratio(own().map(|it| it.nodes as f64).sum(), survey.sites.len() as f64);
+        let most_part = if survey.sites.len() > 2 * WIDTH { held_part } else { 1.0 };
+        let part = ratio(standing.lasting, survey.cpus).min(most_part);
         let memory_s = if part > self.usual_part { READING_S } else { 5.0 * HORIZON_S };
         smooth(&mut self.usual_part, part, elapsed_s, memory_s);
         // A large job starts on the machines that are its share at that instant, however briefly.
@@ -210,10 +214,10 @@ impl Home {
             job.tenant == tenant && job.young && job.threads >= 4 * job.nodes as u64 && job.is_major
         };
         if standing.contends() && survey.jobs.iter().any(is_new) {
-            self.usual_part = self.usual_part.max(ratio(standing.entitled, survey.cpus));
+            self.usual_part =
+                self.usual_part.max(ratio(standing.entitled, survey.cpus).min(most_part));
         }
-        let threads: u64 =
-            survey.jobs.iter().filter(|it| it.tenant == tenant).map(|it| it.threads).sum();
+        let threads: u64 = own().map(|it| it.threads).sum();
         self.is_large =
             self.usual_part * survey.cpus > FEW_MACHINES * machine_cpus && threads > FEW_THREADS;
 

@@ -262,6 +262,23 @@ fn a_job_that_would_be_slow_to_move_starts_on_its_share_beside_slivers_that_come
 }
 
 #[test]
+fn jobs_of_a_crowd_that_are_placed_one_by_one_stay_where_they_start() {
+    let mut world = World::uniform(250, 0.012, &[&[6.0][..], &[1.0; 12]].concat());
+    let ranks = |tenant| if tenant == 0 { 14_000 } else { 2500 };
+    let admit = |tenant| world.admit(tenant, ranks(tenant), Habit::Busy, CpuNeed::Level(1));
+    let mut jobs = Vec::from_iter((0..13).map(admit));
+    let place = |world: &mut World, job| world.place_ranks(job, |_, _| Thread::newborn(MB));
+    jobs.iter().for_each(|&job| assert_eq!(place(&mut world, job), Err(Wait::Crowd)));
+    world.run(0.2);
+    while let Some(job) = jobs.pop() {
+        place(&mut world, job).unwrap();
+        world.run(0.1);
+    }
+    world.run(10.0);
+    assert!(world.threads_moved.iter().sum::<u64>() < 1000, "{:?}", world.threads_moved);
+}
+
+#[test]
 fn threads_that_have_gone_to_sleep_are_not_moved_to_relieve_a_node() {
     let mut world = World::uniform(8, 1.0, &[1.0, 1.0]);
     let sleepers = world.submit(0, 200, 8 * MB, Habit::Busy);
