@@ -11,7 +11,7 @@ use super::porter::{PORTER, Porter};
 use super::slot::{Seat, Slot};
 use crate::chute::Door;
 use crate::cpu::{INTERRUPT_SIGNAL, Station};
-use crate::kernel::{check, lease_clock, timespec};
+use crate::kernel::{check, lease_clock, read_clock, timespec};
 use crate::probe::can_mask_cpuid;
 use crate::thread::Standing;
 use std::sync::{Arc, atomic::Ordering::*};
@@ -52,6 +52,10 @@ enum Leaving {
     Stopped,
     Interrupted,
     Yielded,
+}
+
+fn own_cpu_time() -> Duration {
+    read_clock(libc::CLOCK_THREAD_CPUTIME_ID).expect("a kernel thread can read its own clock")
 }
 
 impl Runner {
@@ -195,6 +199,8 @@ impl Runner {
     fn run_thread(&mut self, slot: &Arc<Slot>, seat: &mut Seat) -> Leaving {
         let mut now = lease_clock();
         let (mut woke_at, mut has_run) = (None, false);
+        // Such a worker is one of dozens on its core, so much of a turn's time may have gone to the others.
+        let began = (!self.world.timers.slack.is_zero()).then(|| (seat.turn.used, own_cpu_time()));
         let leaving = loop {
             self.courier.fx.now = now;
             if self.porter.is_some() {
@@ -255,6 +261,9 @@ impl Runner {
             seat.turn.used += time.min(TICK);
             self.world.page.thread_times.add(slot.id, &mut seat.stopwatch, time.min(TICK));
         };
+        if let Some((used, cpu_time)) = began {
+            seat.turn.used = seat.turn.used.min(used + (own_cpu_time() - cpu_time));
+        }
         if let Some(woke_at) = woke_at {
             let prompt = now.saturating_sub(woke_at) < HANDOFF;
             seat.handoffs = match prompt {
