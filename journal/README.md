@@ -38,6 +38,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [Recovery](recovery.md) | A restored thread does not repeat a long sleep, and starts only where all that it will need fits. |
 | [Clocks and absent machines](clocks-and-absence.md) | No one wall clock sets the time, a thread names the machine that it waits for, and a leader that few nodes reach gives way. |
 | [Ending early](ending-early.md) | A job that fails or is cancelled stops its threads and collects their files. A join returns once the exit is recorded. |
+| [Large files](large-files.md) | Immutable chunks in volumes that the leader lists and repairs. A checkpoint releases what it has dropped. |
 | [How a job ends](job-ending.md) | One state machine decides, from what threads and nodes report. No timer or count gives up a file. |
 
 ## Control

@@ -70,7 +70,8 @@ impl Args {
         let mut said = None;
         loop {
             let health = client.health()?;
-            let is_for_good = (health.single_machine && health.threads.at_risk > 0)
+            let is_for_good = (health.single_machine
+                && health.threads.at_risk + health.output.at_risk > 0)
                 || (self.rack && health.rack_risks.is_none());
             if self.status(&health) != STATUS_AT_RISK || is_for_good {
                 return Ok(health);

@@ -9,7 +9,7 @@ use crate::{
 use std::{
     fmt::Display,
     fs::File,
-    io::{self, Read, Write},
+    io::{self, Read, Seek, Write},
     path::Path,
     time::Duration,
 };
@@ -150,7 +150,7 @@ impl Client {
         self.get(&format!("jobs/{}/files", escape(job)))
     }
 
-    /// Copies one of [`Client::files`] to the path `to`.
+    /// Copies one of [`Client::files`] to the path `to`, with holes where it has only zeros.
     pub fn download(&self, job: impl Display, file: &OutputFile, to: &Path) -> Result<(), Error> {
         let task = file.task.map_or(String::new(), |index| format!("&task={index}"));
         let path = format!(
@@ -159,14 +159,20 @@ impl Client {
             file.thread,
             escape(&file.name)
         );
-        let mut buffer = vec![0; 1 << 18];
+        let (mut buffer, zeros) = (vec![0; 1 << 18], vec![0; 1 << 18]);
         self.retry(|controller| {
             let response = controller.send(Method::GET, &path, &[], LONG_SILENCE)?;
             let mut from = response.into_body().into_reader();
             let mut copy = File::create(to).map_err(Error::file(to))?;
             loop {
                 match from.read(&mut buffer) {
-                    Ok(0) => return Ok(()),
+                    Ok(0) => {
+                        let ended = copy.stream_position().and_then(|len| copy.set_len(len));
+                        return Ok(ended.map_err(Error::file(to))?);
+                    }
+                    Ok(len) if buffer[..len] == zeros[..len] => {
+                        copy.seek_relative(len as i64).map_err(Error::file(to))?
+                    }
                     Ok(len) => copy.write_all(&buffer[..len]).map_err(Error::file(to))?,
                     Err(error) => return Err(Failure::Passing(error.to_string())),
                 }

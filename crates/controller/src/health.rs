@@ -22,7 +22,8 @@ pub async fn check(leader: &Leader, catalog: &Catalog) -> Result<Health> {
     let (survey, members, silent) =
         tokio::join!(survey_stores(leader), catalog.members(PATIENCE), silent_nodes(leader, None));
     let survey = survey?;
-    let judge = |state: &mut State| (state.thread_health(&silent), state.store_health(&survey));
+    let judge =
+        |state: &mut State| (state.thread_health(&silent), state.store_health(&survey, &silent));
     let (threads, (output, uploads)) = leader.decide(judge).await?;
     let (catalog, single_controller) = (catalog_health(members), survey.controllers == 1);
     let safe = [&threads, &output, &uploads, &catalog].iter().all(|part| part.risks.is_empty());

@@ -197,6 +197,10 @@ impl Leader {
         reply.map_err(|error| Error::Unavailable(error.to_string()))
     }
 
+    pub fn tell_node(&self, address: &str, notice: &peer::Notice) {
+        self.endpoint.send(address, notice);
+    }
+
     /// Does the leader's standing work, and returns why the term ended. It resigns when `resign` returns.
     pub async fn run(
         self: &Arc<Self>,
@@ -211,6 +215,7 @@ impl Leader {
         chores.spawn_on(self.clone().keep_planning(), deciders);
         chores.spawn_on(self.clone().announce(term.number(), settings.clone()), deciders);
         chores.spawn_on(self.clone().watch_for_losses(), deciders);
+        chores.spawn_on(crate::volumes::tend(self.clone()), deciders);
         chores.spawn_on(crate::repairs::keep_repairing(self.clone()), deciders);
         chores.spawn_on(crate::stores::keep_working(self.clone()), deciders);
         for controller in self.store.others().map(Some).chain([None]) {

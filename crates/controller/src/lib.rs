@@ -34,6 +34,7 @@ mod store;
 mod stores;
 #[cfg(test)]
 mod tests;
+mod volumes;
 
 pub use args::Args;
 pub use records::FORMAT as CATALOG_VERSION;

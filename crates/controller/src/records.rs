@@ -65,6 +65,8 @@ pub enum Key {
     Usage(TenantId, u64),
     /// [`JobStores`]
     Stores(JobId),
+    /// `chunks::Volume`
+    Volume(u64),
 }
 
 /// Ids are never used twice, even after what they named is gone.
@@ -77,6 +79,8 @@ pub struct LastIds {
     /// Counts submissions and starts, so that no clock decides their order.
     #[serde(default)]
     pub serial: u64,
+    #[serde(default)]
+    pub volume: tidewater_protocol::chunks::VolumeId,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -216,6 +220,7 @@ fn released_format() {
         .extensible::<Vec<(u32, TaskEnd)>>("Tasks")
         .extensible::<Usage>("Usage")
         .extensible::<JobStores>("Stores")
+        .extensible::<tidewater_protocol::chunks::Volume>("Volume")
         .keys::<Key>("key")
         .assert_reads_released("catalog");
 }

@@ -7,6 +7,8 @@ use crate::replicas::{access, holder, restore, serve};
 use crate::session::Session;
 use crate::transfers::streams::Opening;
 use crate::transfers::{link, moves};
+use crate::volumes::{repair, replica};
+use bytes::Bytes;
 use std::io;
 use std::sync::Arc;
 use tidewater_model::NodeId;
@@ -117,6 +119,7 @@ fn on_notice(node: &Arc<Node>, sender: Arc<str>, notice: Notice) {
             }
         }),
         Notice::Released { key, to } => node.writers.note_release(key, &sender, &to),
+        Notice::Volumes(names) => node.volume_upkeep.note_news(names),
         Notice::Forget(chains) => access::forget(node, sender, chains),
     }
 }
@@ -154,6 +157,14 @@ fn on_request(node: &Arc<Node>, sender: Arc<str>, request: Request, responder: R
         Request::Store(call) => drop(tokio::spawn(async move {
             responder.reply(&Reply::Store(crate::stores::calls::answer(holder, *call).await))
         })),
+        Request::RepairVolume(request) => drop(tokio::spawn(async move {
+            responder.reply(&Reply::VolumeRepaired(repair::repair(holder, request).await))
+        })),
+        Request::ReadChunk(tenant, name, id) => drop(tokio::spawn(async move {
+            if let Ok(chunk) = replica::read(&holder, tenant, name, id).await {
+                responder.reply(&Reply::Chunk(chunk.map(Bytes::from_owner)))
+            }
+        })),
         Request::Ping => responder.reply(&Reply::Pong),
         Request::Seal(keys, seen) => drop(spawn_blocking(move || {
             responder.reply(&holder::seal(&holder, Some(&sender), keys, seen))
@@ -173,6 +184,10 @@ async fn on_stream(node: &Arc<Node>, stream: BulkStream) -> io::Result<()> {
             let take = serve::take_saves(node, tenant, sender, holder, &keys, writer, reader);
             unless_disk_hangs(node, take).await
         }
+        Opening::WriteChunks(name, bytes) => {
+            replica::take_chunks(node, tenant, (name, bytes), writer, reader).await
+        }
+        Opening::ReadChunk(name, id) => replica::give_chunk(node, tenant, (name, id), writer).await,
         Opening::Probe => link::absorb(node, writer, reader).await,
         Opening::FetchLogs(wanted) => {
             unless_disk_hangs(node, serve::give_logs(node, tenant, sender, wanted, writer)).await

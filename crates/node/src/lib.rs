@@ -16,6 +16,7 @@
 //! | [`memory`] | charging memory to the node and to tenants' quotas |
 //! | [`transfers`] | moving threads, and the streams and kernel threads that carry pages |
 //! | [`replicas`] | writing, keeping and restoring checkpoints and logs |
+//! | [`volumes`] | writing, keeping and reading the chunks of large files |
 //! | [`messages`] | routing what threads send one another |
 //! | [`stores`] | users' files in S3 and in shared folders |
 //!
@@ -35,6 +36,7 @@ mod replicas;
 mod session;
 mod stores;
 mod transfers;
+mod volumes;
 
 pub use args::Args;
 pub use cpu::cgroup::{probe_cgroups, running_nodes};
@@ -48,7 +50,7 @@ use replicas::{access, disk_probe, disk_watch, tending};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::{io, sync::Arc, time::Duration};
 use tidewater_model::NodeSpec;
-use tidewater_storage::{Blobs, Chains};
+use tidewater_storage::{Blobs, Chains, VolumeStore};
 use tidewater_transport::{Credentials, Endpoint, Options};
 use transfers::{lazy, link, moves, pool};
 
@@ -76,6 +78,9 @@ struct Node {
     controllers: Controllers,
     joined: tokio::sync::Notify,
     chains: Chains,
+    volumes: VolumeStore,
+    volume_upkeep: volumes::upkeep::Upkeep,
+    chunk_turns: volumes::Turns,
     log_room: log_room::LogRoom,
     unsaved_use: parking_lot::Mutex<tidewater_scheduler::UnsavedUse>,
     tenants: Arc<cpu::tenants::Tenants>,
@@ -127,6 +132,8 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let in_dir = || format!("cannot use the folder {}", args.dir.display());
     let chains = await_room(|| Chains::open(args.dir.join("chains"))).await.with_context(in_dir)?;
     let blobs = await_room(|| Blobs::open(args.dir.join("blobs"))).await.with_context(in_dir)?;
+    let volumes =
+        await_room(|| VolumeStore::open(args.dir.join("volumes"))).await.with_context(in_dir)?;
     let affiliation = affiliation::load(&args.dir, &chains).with_context(in_dir)?;
     let options = Options {
         name: Some(name.clone()),
@@ -172,6 +179,9 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         joined: Default::default(),
         endpoint,
         chains,
+        volumes,
+        volume_upkeep: Default::default(),
+        chunk_turns: Default::default(),
         library: blobs::Library::new(blobs, disk.clone()),
         caches: Default::default(),
         disk,
@@ -185,6 +195,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     tokio::spawn(disk_probe::keep_probing(node.clone()));
     tokio::spawn(link::keep_measuring(node.clone()));
     tokio::spawn(tending::tend(node.clone()));
+    tokio::spawn(volumes::upkeep::tend(node.clone()));
     tokio::spawn(log_room::shorten_logs(node.clone()));
 
     let stop = shutdown::listen(node.clone(), args.drain_timeout)?;

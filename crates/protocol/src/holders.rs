@@ -229,6 +229,33 @@ impl Roster {
         holders.sort();
         Some(holders)
     }
+
+    /// If these copies lack one, or could lie better: the node that should make one, and the present holder that
+    /// it should not replace. Nodes that have `failed` at that come last.
+    pub fn choose_repair(
+        &self,
+        key: ThreadKey,
+        holders: &[Holder],
+        has_failed: impl Fn(NodeId) -> bool,
+    ) -> Option<(Holder, Option<Holder>)> {
+        let are_sound = self.are_sound(holders);
+        if are_sound && !self.could_improve(holders) {
+            return None;
+        }
+        let source = holders.iter().find(|it| self.live(it.node).is_some())?.node;
+        let choose = |usable: &dyn Fn(NodeId) -> bool| {
+            let chosen = self.choose(key, source, holders, None, &[], usable)?;
+            (!are_sound || self.is_improvement(holders, &chosen)).then_some(chosen)
+        };
+        let chosen = choose(&|node| !has_failed(node)).or_else(|| choose(&|_| true))?;
+        let target = *chosen.iter().find(|it| !holders.contains(it))?;
+        let machine = |it: &Holder| self.get(it.node).map(|member| &member.spec.machine);
+        let others = holders.iter().copied().filter(|it| machine(it) != machine(&target));
+        let kept = others.max_by_key(|it| {
+            (chosen.contains(it), self.is_sound(it), self.live(it.node).is_some())
+        });
+        Some((target, kept))
+    }
 }
 
 fn as_holder(member: &Member) -> Holder {

@@ -15,6 +15,7 @@
 //! | What is a lost thread restored from? | [`recovery`] |
 //! | Has a node come back with an old disk? | [`disk_history`] |
 //! | What has a thread sent, received and been told? (P3) | [`thread_io`] |
+//! | Where are large files, and when may a part be deleted? | [`chunks`] |
 //! | How does a job end, and what becomes of its files? | [`ending`] |
 //! | How much may a tenant hold? | [`reservation`], [`ledger`] at the leader, [`purse`] at a node |
 //! | How is a thread put on disk with no work lost? | [`suspension`] |
@@ -26,6 +27,7 @@ pub mod billets;
 pub mod cells;
 pub mod chain;
 pub mod checkpoint_interval;
+pub mod chunks;
 pub mod custody;
 pub mod deal;
 pub mod directory;

@@ -48,6 +48,7 @@ named!(
         HolderTookPages "holder-took-pages",
         HolderSynced "holder-synced",
         HolderAppended "holder-appended-log",
+        ChunksSynced "chunks-synced-on-both",
         Sealed "restore-sealed",
         Restored "restore-landed",
         IntentDecided "controller-got-intent",

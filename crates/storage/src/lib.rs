@@ -1,7 +1,8 @@
 //! What Tidewater keeps on a machine's disk. Every call blocks, and every type can be shared
 //! between threads.
 //!
-//! [`Blobs`] holds programs and input files. [`Chains`] holds checkpoints and logs, in two files:
+//! [`Blobs`] holds programs and input files, and [`VolumeStore`] the files that threads write.
+//! [`Chains`] holds checkpoints and logs, in two files:
 //!
 //! ```text
 //! journal   header │ the table │ changes, synced in groups │ blank, written ahead
@@ -34,6 +35,7 @@ mod spill;
 mod store;
 mod table;
 mod turnstile;
+mod volumes;
 
 pub use blobs::{BlobWriter, Blobs};
 pub use chains::Chains;
@@ -42,13 +44,14 @@ pub use heap::Block;
 pub use saving::{Finished, Saving};
 pub use sectors::VERSION as DISK_VERSION;
 pub use spill::Spill;
+pub use volumes::{Chunk, VolumeStore, VolumeWriter};
 
 use tidewater_model::stored::encode;
 use tidewater_protocol::chain::Refusal;
 
 const PAGE: usize = tidewater_model::PAGE_BYTES as usize;
 
-fn disk_failed(error: std::io::Error) -> Refusal {
+pub fn disk_failed(error: std::io::Error) -> Refusal {
     match error.kind() {
         std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded => Refusal::Full,
         _ => Refusal::Disk(error.to_string()),

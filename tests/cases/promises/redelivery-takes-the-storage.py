@@ -3,7 +3,9 @@
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 (SCRATCH / "writer.c").write_text("""
+#include <fcntl.h>
 #include <stdio.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 int main(void) {
@@ -11,6 +13,8 @@ int main(void) {
     FILE *file = fopen("result", "w");
     for (int i = 0; i < 150; i++) fwrite(block, sizeof block, 1, file);
     fclose(file);
+    // A shared mapping keeps all of a large file in memory.
+    if (mmap(0, 150 << 20, PROT_READ, MAP_SHARED, open("result", O_RDONLY), 0) == MAP_FAILED) return 1;
     puts("written"), fflush(stdout);
     pause();
 }

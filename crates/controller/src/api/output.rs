@@ -2,7 +2,7 @@
 
 use super::{Caller, Patience};
 use crate::error::{Error, Result};
-use crate::output::{Reader, Record};
+use crate::output::{Pieces, Reader, Record};
 use crate::state::State;
 use crate::store::PIECE_BYTES;
 use axum::Json;
@@ -10,6 +10,7 @@ use axum::body::Body;
 use axum::extract::{Path, Query};
 use axum::http::header;
 use axum::response::IntoResponse;
+use futures::TryStreamExt;
 use serde::Deserialize;
 use std::time::Duration;
 use tidewater_model::api::{LogPage, LogRecord, LogStream, OutputFile};
@@ -19,6 +20,8 @@ use tokio::time::Instant;
 
 /// After this long among a job's files, a page is sent empty, before its client gives up on it.
 const SKIP_FILES_FOR: Duration = Duration::from_secs(1);
+/// Of the pieces of one download.
+const READS_AT_ONCE: usize = 3;
 
 #[derive(Deserialize)]
 pub struct Position {
@@ -71,7 +74,7 @@ fn in_log(Record { thread, chunk, task }: Record) -> Option<LogRecord> {
     let stream = match chunk.stream {
         Stream::Stdout => LogStream::Stdout,
         Stream::Stderr => LogStream::Stderr,
-        Stream::File(_) | Stream::EmptyFile(_) | Stream::Mode(..) | Stream::Restart => return None,
+        _ => return None,
     };
     Some(LogRecord { task, thread: thread.0, stream, bytes: chunk.bytes.into() })
 }
@@ -93,26 +96,32 @@ pub async fn file(
 ) -> Result<impl IntoResponse> {
     let (job, task) = caller.with_job(&job, |_, it| (it.job, it.task.or(task))).await?;
     let (leader, store) = (&caller.leader, &caller.leader.store);
-    // Locked first, so that the listing cannot get ahead of these segments.
-    let mut listing = leader.outputs.listing(job).lock_owned().await;
-    let (segments, _) = caller.decide(|state| state.output(job)).await?;
-    listing.catch_up(store.clone(), segments.clone()).await?;
-    let file =
-        listing.files.get(&((task, ThreadId(thread)), name.clone())).cloned().ok_or_else(|| {
+    let (listing, segments) = leader.list_files(job).await?;
+    let file = listing
+        .files
+        .get(&((task, ThreadId(thread)), name.clone()))
+        .filter(|it| it.is_whole())
+        .cloned()
+        .ok_or_else(|| {
             Error::NotFound(format!(
                 "thread {thread} of job {job} has written no file named {name}"
             ))
         })?;
 
-    let mut reader = Reader::new(store.clone(), segments, 0);
     // Once the header has gone, a client cannot tell lost output from a broken connection.
-    reader.check_readable(&file.records).await?;
-    let rest = (reader, file.records.into_iter());
-    let pieces = futures::stream::try_unfold(rest, async |(mut reader, mut offsets)| {
-        let Some(offset) = offsets.next() else { return Ok::<_, Error>(None) };
-        reader.offset = offset;
-        let record = reader.next(0).await?.and_then(|mut records| records.pop());
-        Ok(record.map(|(_, record)| (record.chunk.bytes, (reader, offsets))))
+    Reader::new(store.clone(), segments.clone(), 0).check_readable(&file.records).await?;
+    let pieces_in = |records| Pieces::new(store.clone(), segments.clone(), records);
+    pieces_in(file.span_records).check_chunks(leader, job).await?;
+    let pieces = futures::stream::try_unfold(pieces_in(file.records), async |mut pieces| {
+        Ok::<_, Error>(pieces.next().await?.map(|piece| (piece, pieces)))
     });
-    Ok(([(header::CONTENT_LENGTH, file.bytes)], Body::from_stream(pieces)))
+    let leader = leader.clone();
+    let reads = pieces.map_ok(move |piece| {
+        let leader = leader.clone();
+        async move { piece.read(&leader, job).await }
+    });
+    Ok((
+        [(header::CONTENT_LENGTH, file.bytes)],
+        Body::from_stream(reads.try_buffered(READS_AT_ONCE)),
+    ))
 }

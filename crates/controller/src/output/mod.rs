@@ -3,15 +3,18 @@
 //! A job's output is a row of segments, one for each leader that took some. Each frame holds a
 //! [`Record`]. An offset counts bytes across the whole row, so it survives a failover.
 
+mod pieces;
 mod reader;
 mod voided;
 mod writer;
 
+pub use pieces::Pieces;
 pub use reader::{Files, Reader};
 
 use crate::error::{Error, Result};
 use crate::leader::Leader;
 use crate::state::State;
+use crate::store::Segment;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -19,7 +22,7 @@ use std::sync::Arc;
 use tidewater_model::{Epoch, JobId, JobRef, ThreadId, ThreadKey};
 use tidewater_protocol::wire::cell::Sender;
 use tidewater_protocol::wire::control::{Mark, OutputChunk};
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedMutexGuard, mpsc};
 use writer::Delivery;
 
 /// The listing of this many jobs' files is remembered, so that fetching each needs no scan.
@@ -107,6 +110,15 @@ impl Leader {
         }
         let end = |(job, author)| ends.get(&job)?.get(&author).copied();
         Ok(authors.into_iter().map(|it| it.and_then(end).unwrap_or_default()).collect())
+    }
+
+    /// The job's files, and the output that they were listed from.
+    pub async fn list_files(&self, job: JobId) -> Result<(OwnedMutexGuard<Files>, Vec<Segment>)> {
+        // Locked first, so that the listing cannot get ahead of these segments.
+        let mut listing = self.outputs.listing(job).lock_owned().await;
+        let (segments, _) = self.decide(|state| state.output(job)).await?;
+        listing.catch_up(self.store.clone(), segments.clone()).await?;
+        Ok((listing, segments))
     }
 
     fn writer(self: &Arc<Self>, job: JobId) -> Result<mpsc::Sender<Delivery>> {

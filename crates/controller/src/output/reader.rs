@@ -1,5 +1,6 @@
 //! Reads confirmed output back: in order, or one file of it.
 
+use super::pieces::SpanDecoder;
 use super::{Author, Record};
 use crate::error::{Error, Result};
 use crate::store::{PIECE_BYTES, Segment, Store, is_lost};
@@ -31,6 +32,17 @@ pub struct File {
     pub bytes: u64,
     /// The offset of each of its records.
     pub records: Vec<u64>,
+    /// Those of them that name chunks.
+    pub span_records: Vec<u64>,
+    spans: SpanDecoder,
+    /// Its length, if that was told ahead.
+    whole_bytes: u64,
+}
+
+impl File {
+    pub fn is_whole(&self) -> bool {
+        self.bytes >= self.whole_bytes
+    }
 }
 
 impl Reader {
@@ -106,7 +118,11 @@ impl Files {
                     .collect(),
             }
         };
-        self.files.iter().map(describe).collect()
+        self.files.iter().filter(|(_, file)| file.is_whole()).map(describe).collect()
+    }
+
+    pub fn written_by(&self, author: Author) -> impl Iterator<Item = (&(Author, String), &File)> {
+        self.files.range((author, String::new())..).take_while(move |(key, _)| key.0 == author)
     }
 
     /// Lists whatever has been confirmed since the last call.
@@ -119,14 +135,22 @@ impl Files {
                     let file = self.files.entry((author, name)).or_default();
                     file.bytes += chunk.bytes.len() as u64;
                     file.records.push(offset);
+                } else if let Stream::Spans(name) = chunk.stream {
+                    let file = self.files.entry((author, name)).or_default();
+                    file.spans.push(&chunk.bytes);
+                    file.bytes =
+                        (&mut file.spans).map(|it| it.len).fold(file.bytes, u64::saturating_add);
+                    file.records.push(offset);
+                    file.span_records.push(offset);
+                } else if let Stream::Length(name, bytes) = chunk.stream {
+                    self.files.entry((author, name)).or_default().whole_bytes = bytes;
                 } else if let Stream::EmptyFile(name) = chunk.stream {
                     self.files.entry((author, name)).or_default();
                 } else if let Stream::Mode(name, mode) = chunk.stream {
                     self.modes.entry(author).or_default().insert(name, mode);
                 } else if chunk.stream == Stream::Restart {
                     self.modes.remove(&author);
-                    let of_thread = self.files.range((author, String::new())..).map(|(key, _)| key);
-                    let void = Vec::from_iter(of_thread.take_while(|key| key.0 == author).cloned());
+                    let void = Vec::from_iter(self.written_by(author).map(|(key, _)| key.clone()));
                     void.iter().for_each(|key| _ = self.files.remove(key));
                 }
             }

@@ -15,9 +15,11 @@ impl Voided {
     /// Takes note of a record that has so many bytes on the disk.
     pub fn note(&mut self, thread: Author, stream: &Stream, bytes: u64) {
         match stream {
-            Stream::File(_) | Stream::EmptyFile(_) | Stream::Mode(..) => {
-                *self.standing_bytes.entry(thread).or_default() += bytes
-            }
+            Stream::File(_)
+            | Stream::EmptyFile(_)
+            | Stream::Mode(..)
+            | Stream::Spans(_)
+            | Stream::Length(..) => *self.standing_bytes.entry(thread).or_default() += bytes,
             Stream::Restart => self.bytes += self.standing_bytes.remove(&thread).unwrap_or(0),
             Stream::Stdout | Stream::Stderr => {}
         }

@@ -184,6 +184,9 @@ fn answer_all(
             (sender, Question::Sync(sync)) => Some(state.sync(sender, sync)),
             (_, Question::Locate(keys)) => Some(state.locate(keys)),
             (_, Question::Owners(keys)) => Some(state.owners(keys)),
+            (sender, Question::Volumes(it)) => {
+                Some(Reply::Volumes(state.answer_of_volumes(sender, it)))
+            }
             (_, Question::Output(_)) => None,
         };
     let held =

@@ -148,6 +148,14 @@ impl State {
                 doomed.len()
             )));
         }
+        let doomed = self.jobs_with_files_only_on(id);
+        if let Some(job) = doomed.first().filter(|_| !force) {
+            return Err(Error::Refused(format!(
+                "node {name} has the last copy of files of {} jobs, such as {job}; bring it back, \
+                 wait for `tidewater health --wait`, or add --force",
+                doomed.len()
+            )));
+        }
         self.remove_node(id);
         Ok(())
     }
@@ -160,6 +168,7 @@ impl State {
         self.nodes.remove(&id);
         self.forget_disk(id);
         self.node_names.remove(name);
+        self.write_off_volumes(id);
         self.check_capacity();
     }
 

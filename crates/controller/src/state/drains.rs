@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidewater_model::api::Drained;
 use tidewater_model::units::Size;
 use tidewater_model::{JobId, NodeId};
-use tidewater_protocol::entry::{Entry, Holder, Seat};
+use tidewater_protocol::entry::{Holder, Seat};
 use tidewater_protocol::wire::control::{DrainProgress, JobLoad, Reply};
 
 /// A drain for which the planner has had no order for this long is stuck.
@@ -17,8 +17,8 @@ const DRAIN_PATIENCE: Duration = Duration::from_secs(10);
 /// So is one in which no copy has moved for this long.
 const COPIES_PATIENCE: Duration = Duration::from_secs(120);
 
-const COPIES_STAY: &str = "its copies of checkpoints have yet to be made elsewhere, which needs room \
-                           on the other nodes' disks (see `tidewater jobs` and `tidewater health`)";
+const COPIES_STAY: &str = "its copies of checkpoints and files have yet to be made elsewhere, which \
+                           needs room on the other nodes' disks (see `tidewater jobs` and `tidewater health`)";
 
 #[derive(Default)]
 pub(super) struct Drain {
@@ -68,14 +68,20 @@ impl State {
         })
     }
 
-    /// The threads that have a copy on this node which, if it is draining, a node that stays could take.
-    pub(super) fn copies_to_move(&self, id: NodeId) -> impl Iterator<Item = &Entry> {
+    /// The holders of each thread or volume with a copy on this node which, if it is draining, a node that stays
+    /// could take.
+    pub(super) fn copies_to_move(&self, id: NodeId) -> impl Iterator<Item = &Vec<Holder>> {
         let is_due = move |holders: &[Holder]| {
             holders.iter().any(|it| it.node == id) && self.roster.could_improve(holders)
         };
         let is_draining = self.roster.live(id).is_some_and(|member| member.draining);
         let held = self.directory.held_by(id).take_while(move |_| is_draining);
-        held.filter(move |entry| is_due(&entry.holders) || is_due(entry.restored_from()))
+        let held =
+            held.filter(move |entry| is_due(&entry.holders) || is_due(entry.restored_from()));
+        let volumes = self.volumes.on(id).take_while(move |_| is_draining);
+        let volumes =
+            volumes.filter(move |it| is_due(&it.replicas) && self.lost_chunks(it).is_empty());
+        held.map(|entry| &entry.holders).chain(volumes.map(|volume| &volume.replicas))
     }
 
     /// Forgets the nodes that drained themselves, have stayed away, and have no copy that a thread names.
@@ -85,6 +91,7 @@ impl State {
                 && node.member.session.is_none()
                 && self.now >= node.since + self.forget_after
                 && self.directory.held_by(node.member.id).next().is_none()
+                && self.volumes.on(node.member.id).next().is_none()
         };
         // In a cluster that has been stopped as a whole, no node has left the others.
         if !self.sessions.is_empty() {

@@ -119,20 +119,36 @@ impl State {
         }
         let describe =
             |(rack, threads)| format!("{threads} threads have all their copies in {rack}");
-        Some(racks.into_iter().take(MOST_NAMED).map(describe).collect())
+        let volumes = self.volumes.range(..).filter(|it| !it.chunks.is_empty());
+        let of_files =
+            BTreeSet::from_iter(volumes.filter_map(|it| self.roster.only_rack(&it.replicas)));
+        let of_files =
+            of_files.into_iter().map(|rack| format!("some files have all their copies in {rack}"));
+        Some(racks.into_iter().map(describe).chain(of_files).take(MOST_NAMED).collect())
     }
 
     /// The health of the output, and of the uploads.
-    pub fn store_health(&self, survey: &Survey) -> (PartHealth, PartHealth) {
+    pub fn store_health(
+        &self,
+        survey: &Survey,
+        silent: &BTreeSet<NodeId>,
+    ) -> (PartHealth, PartHealth) {
         let jobs = self.jobs.iter().filter(|(_, job)| !job.history.output.is_empty());
         let jobs = jobs.map(|(id, job)| {
             let segments = job.history.output.iter().map(|&it| survey.standing(Item::Output(it)));
             (id, segments.max().unwrap_or(Standing::Safe))
         });
-        let mut output = count(jobs, "the output of these jobs");
+        let mut output = count(jobs, "controller", "the output of these jobs");
+        let files =
+            self.jobs.keys().filter_map(|&id| Some((id, self.standing_of_files(id, silent)?)));
+        let files = count(files, "node", "the large files of these jobs");
+        (output.at_risk, output.lost) =
+            (output.at_risk.max(files.at_risk), output.lost.max(files.lost));
+        output.risks.extend(files.risks);
+        output.losses.extend(files.losses);
         output.risks.splice(..0, survey.troubles.iter().cloned());
         let blobs = self.stored_blobs().into_iter().map(|it| (it, survey.standing(Item::Blob(it))));
-        (output, count(blobs, "these uploads"))
+        (output, count(blobs, "controller", "these uploads"))
     }
 
     /// Fails the running jobs whose output is lost. The list of losses is not saved, so an ended
@@ -169,7 +185,11 @@ impl State {
     }
 }
 
-fn count<T: ToString>(things: impl Iterator<Item = (T, Standing)>, what: &str) -> PartHealth {
+fn count<T: ToString>(
+    things: impl Iterator<Item = (T, Standing)>,
+    keeper: &str,
+    what: &str,
+) -> PartHealth {
     let (mut part, mut at_risk, mut lost) = (PartHealth::default(), Vec::new(), Vec::new());
     for (thing, standing) in things {
         part.total += 1;
@@ -182,10 +202,10 @@ fn count<T: ToString>(things: impl Iterator<Item = (T, Standing)>, what: &str) -
     (part.at_risk, part.lost) = (at_risk.len() as u64, lost.len() as u64);
     if !at_risk.is_empty() {
         let names = name_some(at_risk.into_iter());
-        part.risks.push(format!("too few controllers that are up hold {what}: {names}"));
+        part.risks.push(format!("too few {keeper}s that are up hold {what}: {names}"));
     }
     if !lost.is_empty() {
-        part.losses.push(format!("no controller holds {what}: {}", name_some(lost.into_iter())));
+        part.losses.push(format!("no {keeper} holds {what}: {}", name_some(lost.into_iter())));
     }
     part
 }

@@ -249,6 +249,7 @@ impl State {
 
     /// The job must have ended.
     pub(super) fn forget_job(&mut self, id: JobId) -> JobState {
+        self.volumes.remove_job(id);
         let job = self.jobs.remove(&id).expect("the job is on record");
         self.job_keys.remove(&(job.submission.job.tenant, job.submission.key.clone()));
         let pages =

@@ -134,6 +134,7 @@ impl State {
             Key::LeaseBound(id) => self.ledger.inherit_bound(id, decode(value)?),
             Key::Tombstone(id) => _ = self.tombstones.insert(id, Tombstone::new(decode(value)?)),
             Key::Stores(id) => self.stores.inherit(id, decode(value)?),
+            Key::Volume(_) => self.volumes.load(decode(value)?),
             Key::Lags => self.planner.present().inherit_lags(&decode::<Vec<_>>(value)?),
             Key::Thread(key) => {
                 entries.entry(key.job).or_default().push((key.thread, decode(value)?));
@@ -179,6 +180,8 @@ impl State {
             disks: Default::default(),
             stores: Default::default(),
             repairs: Default::default(),
+            volumes: Default::default(),
+            volume_upkeep: Default::default(),
             job_keys: Default::default(),
             tombstones: Default::default(),
             queue: Default::default(),

@@ -44,6 +44,8 @@ mod unreachable;
 mod uploads;
 mod usage;
 mod views;
+mod volume_upkeep;
+mod volumes;
 
 pub use admission::Admission;
 pub use moves::PendingMove;
@@ -51,6 +53,7 @@ pub use published::Batch;
 pub use repairs::PendingRepair;
 pub use stores::StoreWork;
 pub use tenants::{Scope, TokenHash};
+pub use volume_upkeep::PendingVolumeRepair;
 
 use crate::lease_table::LeaseTable;
 use crate::records::{Key, LastIds, Tenant, Writes};
@@ -147,6 +150,8 @@ pub struct State {
     disks: disks::Disks,
     stores: stores::Stores,
     repairs: repairs::Repairs,
+    volumes: tidewater_protocol::chunks::Volumes,
+    volume_upkeep: volume_upkeep::VolumeUpkeep,
 
     /// Nothing is placed before this, because most of the cluster is expected back.
     gather_until: Duration,
@@ -232,6 +237,7 @@ impl State {
         self.release_successes();
         self.fold_ended_tasks();
         self.release_dependents();
+        self.save_volumes();
         for (tenant, bound) in self.ledger.take_changed_bounds() {
             self.writes.put(Key::LeaseBound(tenant), &bound);
         }

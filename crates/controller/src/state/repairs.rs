@@ -89,27 +89,11 @@ impl State {
     }
 
     fn choose_repair(&self, key: ThreadKey) -> Option<PendingRepair> {
-        let (entry, roster) = (self.directory.entry(key)?, &self.roster);
+        let entry = self.directory.entry(key)?;
         let holders = entry.restored_from();
-        let are_sound = roster.are_sound(holders);
-        if are_sound && !roster.could_improve(holders) {
-            return None;
-        }
-        let source = holders.iter().find(|it| roster.live(it.node).is_some())?.node;
         let has_failed =
             |node| self.repairs.failed.get(&key).is_some_and(|it| it.1.contains(&node));
-        let choose = |usable: &dyn Fn(NodeId) -> bool| {
-            let chosen = roster.choose(key, source, holders, None, &[], usable)?;
-            (!are_sound || roster.is_improvement(holders, &chosen)).then_some(chosen)
-        };
-        let chosen = choose(&|node| !has_failed(node)).or_else(|| choose(&|_| true))?;
-        let target = *chosen.iter().find(|it| !holders.contains(it))?;
-        let machine = |it: &Holder| roster.get(it.node).map(|member| &member.spec.machine);
-        let others = holders.iter().copied().filter(|it| machine(it) != machine(&target));
-        let kept = others.max_by_key(|it| {
-            (chosen.contains(it), roster.is_sound(it), roster.live(it.node).is_some())
-        });
-
+        let (target, kept) = self.roster.choose_repair(key, holders, has_failed)?;
         let tenant = self.jobs.get(&key.job)?.submission.job.tenant;
         let weight = self.tenants.get(&tenant).map_or(1.0, |it| it.weight);
         let chain = Sought { key, epoch: entry.epoch, point: entry.committed().cloned() };

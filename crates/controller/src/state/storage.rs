@@ -1,5 +1,5 @@
 //! What the controllers' disks should hold, and how much of it is each tenant's: its jobs' output
-//! and files, and its uploads.
+//! and files, and its uploads. Its files' chunks on the nodes' disks count too.
 //!
 //! Nothing that was confirmed is ever deleted to make room. An upload past a tenant's limit is
 //! refused, and a job that writes past it fails. Files that a crash had delivered twice count once, for as
@@ -123,10 +123,12 @@ impl State {
         let theirs = self.jobs.values().filter(|job| job.submission.job.tenant == tenant);
         let voided: u64 = theirs.clone().map(|job| job.history.voided_bytes).sum();
         let excused = voided.min(self.storage_limit(tenant).unwrap_or(u64::MAX));
+        let in_volumes = theirs.clone().map(|job| self.volumes.bytes_of(job.submission.job.id));
         let output = theirs.map(|job| {
             let reserved = if job.history.end.is_none() { job.unconfirmed_bytes } else { 0 };
             reserved + job.output_bytes()
         });
+        let output = output.chain(in_volumes);
         output.fold(self.uploads.bytes_of(tenant), u64::saturating_add).saturating_sub(excused)
     }
 
@@ -182,12 +184,15 @@ impl State {
             .values()
             .filter(|job| counts(job.submission.job.tenant) && job.submission.job.task.is_none());
         let tenants = self.tenants.keys().filter(|&&tenant| counts(tenant));
+        let volumes: u64 =
+            jobs.clone().map(|job| self.volumes.count_of(job.submission.job.id)).sum();
         jobs.map(|job| {
             RECORD_BYTES + job.description_bytes + job.submission.terms.task_record_bytes()
         })
         .sum::<u64>()
             + self.stores.record_bytes(&counts)
             + RECORD_BYTES * tenants.map(|&tenant| self.uploads.count_of(tenant)).sum::<u64>()
+            + RECORD_BYTES * volumes
     }
 }
 

@@ -117,6 +117,7 @@ impl Session {
                 copy.wishes.need = None;
                 self.end_replay(key);
             }
+            Event::Chunks(event) => copy.wishes.chunks.take(event),
             Event::Mail { bytes } => copy.mail_bytes = bytes,
             Event::Shrunk { charge_bytes } => self.shrink_charge(key, charge_bytes),
             Event::Spawn { ordinal, child } => {

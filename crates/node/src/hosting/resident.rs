@@ -47,6 +47,7 @@ pub struct LocalCopy {
     pub replay: Option<crate::replicas::restore::Replay>,
     pub tracker: Arc<Mutex<Tracker>>,
     pub keeper: Keeper,
+    pub releases: tidewater_protocol::chunks::Releases,
     pub duty: Option<Duty>,
     /// Why it has been told to freeze, if it has not been told to thaw since.
     pub frozen: Option<Purpose>,
@@ -95,6 +96,7 @@ impl LocalCopy {
             replay: None,
             tracker: Arc::default(),
             keeper: Keeper::new(History::newborn(Epoch(0))),
+            releases: Default::default(),
             duty: None,
             frozen: None,
             freezes: VecDeque::new(),
@@ -311,6 +313,7 @@ impl Session {
             self.start(key);
         } else if live && !self.thread(key).copy.is_packed() {
             self.lower_peak(key);
+            self.serve_chunks(key, now);
             self.note_need_of_checkpoint(key, now);
             if self.serve_suspension(key) && self.serve_job_recovery(key) {
                 self.serve_wishes(key, now);

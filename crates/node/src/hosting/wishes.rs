@@ -35,6 +35,7 @@ pub struct Wishes {
     pub children: Vec<(u64, ThreadId)>,
     children_sent: usize,
     pub output: Backlog,
+    pub chunks: crate::volumes::requests::Requests,
     pub agent: Agent,
     pub extents: Extents,
     pub exit: Option<Exit>,
@@ -99,6 +100,7 @@ impl Wishes {
         self.children.clear();
         self.children_sent = 0;
         self.output = Backlog::default();
+        self.chunks = Default::default();
     }
 
     /// The directory may be a new leader's, and `Op::Finish` and `Op::Obstructed` are not saved.

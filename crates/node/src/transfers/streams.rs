@@ -7,6 +7,7 @@ use std::io;
 use std::time::Duration;
 use tidewater_model::{Epoch, Extent, Job, JobId, NodeId, PageSet, TenantId, ThreadId, ThreadKey};
 use tidewater_protocol::chain::{Refusal, Save, Stamp, Summary};
+use tidewater_protocol::chunks::{ChunkId, VolumeName};
 use tidewater_protocol::durability::History;
 use tidewater_protocol::entry::{Holder, Seat};
 use tidewater_protocol::lineage::Position;
@@ -30,6 +31,19 @@ pub enum Opening {
     FetchLogs(Vec<(ThreadKey, Summary)>),
     /// [`Stripe`]s follow, of threads that the sender has offered down a lane.
     Stripe(JobId),
+    /// For about so many bytes. Answered by `Result<(), Refusal>`, and again once the `Option<ChunkHead>`s that
+    /// follow have ended and are synced.
+    WriteChunks(VolumeName, u64),
+    /// Answered by `Option<ChunkHead>`.
+    ReadChunk(VolumeName, ChunkId),
+}
+
+/// The bytes of a file's chunk follow it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ChunkHead {
+    pub id: ChunkId,
+    pub len: u32,
+    pub checksum: u64,
 }
 
 #[derive(Serialize, Deserialize)]

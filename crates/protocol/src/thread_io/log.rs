@@ -10,6 +10,7 @@
 //! waits for that entry or copies it, so an offset stands for the same answers wherever it is known.
 
 use super::limits::LOG_PIECE_BYTES;
+use crate::chunks::{ChunkId, NoRoom};
 use crate::wire::worker::Event;
 use bytes::{Buf, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
@@ -49,6 +50,11 @@ pub enum Entry {
     Inlined(ThreadId, Vec<(u64, Bytes)>),
     /// A wait for news timed out because the whole job stood still.
     Stalled,
+    /// What became of the oldest chunk that was on its way to the disks.
+    Flushed {
+        checksum: u32,
+        answer: Result<ChunkId, NoRoom>,
+    },
 }
 
 impl Entry {

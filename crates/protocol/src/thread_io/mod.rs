@@ -41,6 +41,7 @@ mod sends;
 mod slack;
 mod stall;
 mod stop;
+mod stored_chunks;
 #[cfg(test)]
 mod tests;
 

@@ -4,6 +4,7 @@
 //! others to another controller, its *steward*, which renews its nodes' leases under
 //! [warrants](crate::warrants) and passes on what they say in batches.
 
+use super::chunks::VolumeQuestion;
 use super::control::{Advice, Heartbeat, OutputChunk, Sync};
 use super::peer;
 use crate::entry::Seat;
@@ -24,6 +25,7 @@ pub enum Question {
     Output(Vec<(ThreadKey, Epoch, OutputChunk)>),
     /// A holder asks who may touch these threads' chains.
     Owners(Vec<ThreadKey>),
+    Volumes(VolumeQuestion),
 }
 
 /// From the leader to a steward. It may be lost.

@@ -3,10 +3,12 @@
 //! A node passes parts of these messages on, in requests that it shares among tenants. So each part
 //! has a bound, and offsets stay far from where sums would overflow.
 
+use super::chunks::{ChunkEvent, Store};
 use super::control::Stream;
 use super::worker::{Event, FromWorker, MOST_WATERMARKS, Need, PART_BYTES};
+use crate::chunks::{CHUNK_BYTES, MOST_FLUSHES, MOST_LOADS, Needed};
 use crate::entry::MOST_EXTENTS;
-use tidewater_model::EXTENT_SPACE;
+use tidewater_model::{EXTENT_SPACE, PAGE_BYTES};
 
 const PACKET_BYTES: usize = 64 << 10;
 const OUTPUT_CHUNK_BYTES: usize = 1 << 20;
@@ -32,6 +34,18 @@ impl FromWorker {
                 capture.log_end < LARGEST_NUMBER
                     && capture.record.len() as u64 <= PART_BYTES
                     && capture.unused.len() <= MOST_EXTENTS
+                    && capture.chunks.known.len() <= Needed::MOST_RUNS
+            }
+            Event::Chunks(ChunkEvent::Store { new, wanted }) => {
+                let is_pages = |it: &Store| {
+                    (1..=CHUNK_BYTES).contains(&it.len.into())
+                        && (it.address | u64::from(it.len)).is_multiple_of(PAGE_BYTES)
+                        && EXTENT_SPACE.contains(&it.address)
+                };
+                new.len().max(wanted.len()) <= MOST_FLUSHES && new.iter().all(is_pages)
+            }
+            Event::Chunks(ChunkEvent::Load { new, wanted }) => {
+                new.len().max(wanted.len()) <= MOST_LOADS
             }
             Event::Output(chunk) => {
                 chunk.offset < LARGEST_NUMBER

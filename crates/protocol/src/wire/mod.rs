@@ -1,6 +1,7 @@
 //! What the parts say to one another, one module for each conversation.
 
 pub mod cell;
+pub mod chunks;
 pub mod control;
 pub mod mail;
 mod manners;

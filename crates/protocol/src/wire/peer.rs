@@ -1,7 +1,9 @@
 //! What a node is told or asked by other nodes and by controllers, apart from bulk streams.
 
+use super::chunks::{Repaired, VolumeRepair};
 use super::worker::Packet;
 use crate::chain::{Append, Refusal, Stamp, Summary};
+use crate::chunks::{ChunkId, VolumeName};
 use crate::entry::Holder;
 use crate::lineage::Position;
 use crate::recovery::Sought;
@@ -26,6 +28,8 @@ pub enum Notice {
     LongLogs { holder: NodeId, keys: Vec<ThreadKey> },
     /// From an owner to a holder: the thread has been released to the node of this name.
     Released { key: ThreadKey, to: String },
+    /// From a controller: some of what you have of these volumes may be deleted.
+    Volumes(Vec<VolumeName>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +55,10 @@ pub enum Request {
     Repair(Repair),
     /// From a controller: do this in a user's store.
     Store(Box<super::stores::StoreCall>),
+    /// From a controller, for a client.
+    ReadChunk(TenantId, VolumeName, ChunkId),
+    /// From a controller.
+    RepairVolume(VolumeRepair),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,7 +71,7 @@ pub struct Repair {
 
 impl Notice {
     pub fn is_a_controllers(&self) -> bool {
-        matches!(self, Self::Poke { .. })
+        matches!(self, Self::Poke { .. } | Self::Volumes(_))
     }
 }
 
@@ -77,6 +85,8 @@ impl Request {
                 | Self::Verify(_)
                 | Self::Repair(_)
                 | Self::Store(_)
+                | Self::ReadChunk(..)
+                | Self::RepairVolume(_)
         )
     }
 }
@@ -100,6 +110,9 @@ pub enum Reply {
     /// The boot in which the copy was synced and read back, or why it was not.
     Repaired(Result<u64, String>),
     Store(Result<super::stores::StoreReply, tidewater_model::objects::StoreError>),
+    /// `None` if this disk has lost it.
+    Chunk(Option<bytes::Bytes>),
+    VolumeRepaired(Repaired),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -5,8 +5,10 @@
 //! because the node that it asked may be gone or may have forgotten. Either side ignores a message
 //! about a thread that it no longer has.
 
+use super::chunks::{ChunkCommand, ChunkEvent};
 use super::control::{Mark, OutputChunk};
 use super::mail::Head;
+use crate::chunks::Needed;
 use crate::ending::FileState;
 use crate::job_recovery::{Progress, Veto};
 use crate::recovery::Watermark;
@@ -144,6 +146,7 @@ pub enum Command {
     Loan(Option<Loan>),
     /// The tenant needs the quota elsewhere.
     RecallLoan,
+    Chunks(ChunkCommand),
 }
 
 /// The thread's job is ending. Either may be repeated.
@@ -302,6 +305,7 @@ pub enum Event {
     },
     /// The rest of the loan is free, and no crash can bring back a child that used it.
     LoanReturned,
+    Chunks(ChunkEvent),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -365,4 +369,6 @@ pub struct Capture {
     pub has_output: bool,
     /// How many of a worker's mappings it takes.
     pub mappings: u64,
+    /// For a checkpoint: the chunks that it needs.
+    pub chunks: Needed,
 }

@@ -13,6 +13,7 @@ use std::os::{fd::AsFd, fd::AsRawFd, unix::net::UnixStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{io, io::Write, mem};
+use tidewater_protocol::wire::chunks::ChunkCommand;
 use tidewater_protocol::wire::worker::{Command, FromWorker, ToWorker};
 use tokio::io::{Interest, unix::AsyncFd};
 use tokio::sync::mpsc;
@@ -147,9 +148,12 @@ impl Sender {
 
 fn cargo_of(message: &ToWorker) -> Option<&Bytes> {
     match message {
-        ToWorker::Thread(_, Command::Part(bytes) | Command::Land { record: bytes, .. }) => {
-            Some(bytes).filter(|bytes| bytes.len() >= CARGO_BYTES)
-        }
+        ToWorker::Thread(
+            _,
+            Command::Part(bytes)
+            | Command::Chunks(ChunkCommand::Loaded(_, Some(bytes)))
+            | Command::Land { record: bytes, .. },
+        ) => Some(bytes).filter(|bytes| bytes.len() >= CARGO_BYTES),
         _ => None,
     }
 }

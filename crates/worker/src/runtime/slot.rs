@@ -315,6 +315,7 @@ impl Seat {
             Command::Thaw => {
                 if let (Some(Purpose::Move), Some(thread)) = (self.frozen.take(), self.thread()) {
                     thread.io.thaw(fx);
+                    thread.repeat_chunk_requests();
                     thread.io.recoveries(world.recoveries.load(SeqCst), fx);
                 }
             }
@@ -326,6 +327,11 @@ impl Seat {
             Command::Stop(stop) => {
                 if let Some(thread) = self.thread() {
                     obey_stop(thread, stop, fx);
+                }
+            }
+            Command::Chunks(command) => {
+                if let Some(thread) = self.thread() {
+                    thread.hear_of_chunks(command, fx);
                 }
             }
             Command::Delivered(pages) => {

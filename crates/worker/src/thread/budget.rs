@@ -78,6 +78,20 @@ impl Thread {
         Ok(())
     }
 
+    /// As [`Self::afford`], for memory that the thread can do without. Nobody waits or is moved for it.
+    pub(super) fn afford_if_spare(&mut self, extra_bytes: u64, fx: &mut Effects) -> Outcome<bool> {
+        let used_bytes = self.space.used_bytes();
+        let cap = self.program.job.spec.memory_cap_bytes.unwrap_or(LARGEST_MAPPING_BYTES);
+        if used_bytes + extra_bytes > self.state.budget.charge_bytes {
+            let asked = step_ahead(used_bytes, extra_bytes);
+            if asked > cap || ready(self.io.try_memory(asked, false, fx))?.is_err() {
+                return Ok(false);
+            }
+            self.set_charge(asked);
+        }
+        Ok(used_bytes + extra_bytes <= cap)
+    }
+
     /// Finds free addresses, in a new extent if need be. The caller must take them at once.
     pub(super) fn find_room(&mut self, len: u64, fx: &mut Effects) -> Outcome<Range<u64>> {
         if let Some(room) = self.space.layout().find_free(len) {

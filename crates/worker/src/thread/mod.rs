@@ -315,7 +315,12 @@ impl Thread {
             if purpose == Purpose::Checkpoint { self.give_up_extents() } else { Vec::new() };
         let (exited, mappings) = (self.io.has_exited(), self.mappings());
         let has_output = self.io.has_unstored_output();
-        (Capture { record, rest_bytes, log_end, unused, exited, has_output, mappings }, rest)
+        let chunks =
+            if purpose == Purpose::Checkpoint { self.needed_chunks() } else { Default::default() };
+        (
+            Capture { record, rest_bytes, log_end, unused, exited, has_output, mappings, chunks },
+            rest,
+        )
     }
 
     /// Whether it may ever run again.
@@ -323,9 +328,11 @@ impl Thread {
         !matches!(self.state.next, Next::Nothing)
     }
 
-    /// Its job is ending. A thread that is exiting delivers its files anyway.
+    /// Its job is ending. A thread that is exiting delivers its files anyway, once their chunks are stored.
     pub fn stop(&mut self, deliver: bool, fx: &mut Effects) {
-        let is_exiting = matches!(self.state.next, Next::Exit(_)) && !self.io.is_broken();
+        let is_exiting = matches!(self.state.next, Next::Exit(_))
+            && !self.io.is_broken()
+            && !self.must_store_before_delivery();
         let is_under_way = is_exiting || self.io.has_exited() || self.io.is_stopped();
         if self.io.has_exited() {
             self.state.next = Next::Stopped;
@@ -476,6 +483,7 @@ impl Thread {
                     self.explain_missed_file();
                 }
                 self.write_notices(fx)?;
+                self.store_before_delivery(fx)?;
                 self.hand_over_files(fx)?;
                 self.space.clear();
                 self.spare_extents.clear();

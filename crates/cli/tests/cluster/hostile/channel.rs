@@ -63,6 +63,7 @@ fn a_malformed_frame_costs_only_its_own_worker() {
         exited: false,
         has_output: false,
         mappings: 0,
+        chunks: Default::default(),
     };
     let too_large = FromWorker::Mail(vec![packet(ThreadId(0), ThreadId(0), 1 << 20)]);
     let endless = "sent an event that is out of bounds";
@@ -221,6 +222,7 @@ fn random_event(rng: &mut StdRng) -> Event {
     match rng.random_range(0..60) {
         0 => Event::Frozen(Capture {
             mappings: 0,
+            chunks: Default::default(),
             record: bytes.into(),
             rest_bytes: a,
             log_end: b,

@@ -127,6 +127,11 @@ impl Schedule {
         roster.obstacle(|node| !self.too_full.contains(&node))
     }
 
+    /// Whether it cannot be saved, and some disk has been too full for it.
+    pub fn lacks_room(&self) -> bool {
+        self.is_stuck && !self.too_full.is_empty()
+    }
+
     pub fn forget_refusals(&mut self) {
         self.too_full.clear();
     }
@@ -166,6 +171,7 @@ impl LocalCopy {
             (capture.exited, capture.log_end, self.saving.wanted.take());
         self.saving.captured = Some(Captured { at: Instant::now(), exited, log_end, wanted });
         self.wishes.extents.withheld.clone_from(&capture.unused);
+        self.releases.on_captured(capture.chunks.clone());
         if self.replay.is_none() {
             self.peak.capture();
         }
@@ -410,6 +416,7 @@ impl Session {
         extents.surplus.append(&mut extents.withheld);
         copy.tracker.lock().confirm_capture();
         copy.peak.confirm();
+        copy.releases.on_confirmed();
         copy.suspension.on_saved();
         self.counters.checkpoints += 1;
         self.end_errand(key);

@@ -108,9 +108,9 @@ impl Thread {
     fn execute(&mut self, path: &str, mut start: Start, fx: &mut Effects) -> Outcome<()> {
         self.require(0, u64::MAX)?;
         start.path = Some(path.into());
-        let (real, node) = self.follow_scripts(path, &mut start.args)?;
+        let (real, node) = self.follow_scripts(path, &mut start.args, fx)?;
         let program = self.check_executable(real, node)?;
-        let loader = self.find_loader(&program)?;
+        let loader = self.find_loader(&program, fx)?;
 
         let both = || loader.iter().chain([&program]);
         let needs = Needs {
@@ -193,10 +193,15 @@ impl Thread {
     }
 
     /// Finds the ELF file that runs `path`, and puts each interpreter on the way before the arguments.
-    fn follow_scripts(&mut self, path: &str, args: &mut Vec<Vec<u8>>) -> Outcome<(String, Node)> {
+    fn follow_scripts(
+        &mut self,
+        path: &str,
+        args: &mut Vec<Vec<u8>>,
+        fx: &mut Effects,
+    ) -> Outcome<(String, Node)> {
         let mut path = path.to_string();
         for _ in 0..=MOST_NESTED_SCRIPTS {
-            let (real, node) = self.find_executable(&path)?;
+            let (real, node) = self.find_executable(&path, fx)?;
             let head = self.copy_of(&node, 0..SHEBANG_BYTES as u64);
             let Some((interpreter, argument)) = shebang(&head) else { return Ok((real, node)) };
             let words = [Some(interpreter), argument, Some(&path)];
@@ -206,13 +211,18 @@ impl Thread {
         fail(libc::ELOOP)
     }
 
-    fn find_executable(&mut self, path: &str) -> Outcome<(String, Node)> {
+    fn find_executable(&mut self, path: &str, fx: &mut Effects) -> Outcome<(String, Node)> {
         let real = self.real_path(&self.state.process.tree.current_folder, path, true)?;
         let found = self.follow(&real);
         self.note_search(path, found.is_ok());
         let node = found?;
         let is_file = matches!(node, Node::Input(_) | Node::Written(_)) && !self.is_pipe(&node);
-        if is_file && self.may_execute(&node) { Ok((real, node)) } else { fail(libc::EACCES) }
+        if !is_file || !self.may_execute(&node) {
+            return fail(libc::EACCES);
+        } else if let Node::Written(file) = node {
+            self.make_resident(file, u64::MAX, fx)?;
+        }
+        Ok((real, node))
     }
 
     fn check_executable(&mut self, path: String, node: Node) -> Outcome<Executable> {
@@ -233,12 +243,16 @@ impl Thread {
         }
     }
 
-    fn find_loader(&mut self, program: &Executable) -> Outcome<Option<Executable>> {
+    fn find_loader(
+        &mut self,
+        program: &Executable,
+        fx: &mut Effects,
+    ) -> Outcome<Option<Executable>> {
         let Some(place) = program.image.loader_path.clone() else { return Ok(None) };
         let bytes = self.copy_of(&program.node, place);
         let path = std::ffi::CStr::from_bytes_until_nul(&bytes).ok().map(|path| path.to_str());
         let Some(Ok(path)) = path else { return fail(libc::ENOEXEC) };
-        let (real, node) = self.find_executable(path)?;
+        let (real, node) = self.find_executable(path, fx)?;
         self.check_executable(real, node).map(Some).or(fail(libc::ELIBBAD))
     }
 

@@ -164,6 +164,9 @@ impl Thread {
         self.state.process.descriptors.open.remove(&key);
         self.release_locks(&file.node, Owner::OpenFile(key));
         self.stop_watching(key);
+        if let (&Node::Written(file), Some(chunks)) = (&file.node, &mut self.system.chunks) {
+            chunks.cache.close(file);
+        }
         if file.lock.is_some() {
             self.state.process.fibres.wake_for_file_lock();
         }
@@ -207,6 +210,7 @@ impl Thread {
         if !is_nameless || process.descriptors.files().any(|open| open.node == *node) {
             return Ok(());
         } else if let Node::Written(file) = *node {
+            self.end_chunks(file, fx)?;
             self.free_blocks(file, 0, fx)?;
             self.io.note_changed_file();
             self.state.process.tree.contents.remove(&file);

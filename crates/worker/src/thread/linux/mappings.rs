@@ -96,8 +96,18 @@ impl Thread {
                 Node::Zero if can_be_block && access.charged => {
                     self.map_shared(None, 0..len, true, fx)?
                 }
+                // A view of a far part of a large file must not bring all that is before it into memory.
+                Node::Written(file)
+                    if !access.charged
+                        && self.has_chunks(file)
+                        && offset > self.contents(file).capacity() =>
+                {
+                    None
+                }
                 Node::Written(file) if can_be_block => {
-                    self.map_shared(Some(file), page_range(offset, len)?, may_write, fx)?
+                    let part = page_range(offset, len)?;
+                    self.make_resident(file, part.end, fx)?;
+                    self.map_shared(Some(file), part, may_write, fx)?
                 }
                 _ => None,
             };
@@ -133,7 +143,9 @@ impl Thread {
         access.lasting = is_shared || source != Node::Zero;
         access.shares_file = is_shared && source != Node::Zero;
         let charged_bytes = u64::from(access.charged) * len;
-        let range = if fixed {
+        let range = if let Some(range) = self.mapping_in_hand() {
+            range
+        } else if fixed {
             self.clear_for_mapping(page_range(address, len)?, flags, charged_bytes, fx)?
         } else {
             self.afford(charged_bytes, fx)?;
@@ -146,6 +158,10 @@ impl Thread {
             let end = range.start + len.min(pages.end - start);
             self.space.map_window(range.start..end, start, access)?;
             self.space.map(end..range.end, access)?;
+        } else if let Node::Written(file) = source
+            && self.has_chunks(file)
+        {
+            self.map_copy_of_large(file, offset, range.clone(), access, fx)?;
         } else {
             self.space.map(range.clone(), Access::PLAIN)?;
             self.read_node(&source, offset, range.start, len)?;

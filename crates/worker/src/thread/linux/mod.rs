@@ -6,6 +6,7 @@
 mod address_spaces;
 mod arrival;
 mod attributes;
+mod chunk_cache;
 mod clocks;
 mod compat;
 mod counter;
@@ -21,6 +22,8 @@ mod fork;
 mod handlers;
 mod inheriting_mutexes;
 mod kill;
+mod large_delivery;
+mod large_files;
 mod links;
 mod locks;
 mod machine;
@@ -77,6 +80,8 @@ pub struct System {
     timers: timers::Timers,
     locks: Vec<locks::RangeLock>,
     file_times: file_times::FileTimes,
+    /// Set once a file has outgrown its blocks.
+    chunks: Option<Box<chunk_cache::ChunkCache>>,
 }
 
 /// What the kernel would keep for a lone process. The rest of several [`processes`] share some of it.

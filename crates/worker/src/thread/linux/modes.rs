@@ -18,6 +18,7 @@ pub struct Modes {
     by_node: BTreeMap<Node, Mode>,
     /// That of the first file or folder that is left has been sent out.
     pub(super) is_handed_over: bool,
+    pub(super) is_length_handed_over: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -134,11 +134,19 @@ impl Thread {
             (None, Node::Object(_)) => return fail(libc::EINVAL),
             (None, _) => u64::MAX,
         };
-        let piece = [source.start, (source.end - source.start).min(most_bytes).min(free_bytes)];
-        self.space.set_shared(vec![source]);
-        let written = self.write(to.descriptor, vec![piece], to_offset, fx);
-        self.list_shared_mappings();
-        let copied = written?;
+        let write = |this: &mut Self, source: Range<u64>, fx: &mut Effects| {
+            let piece = [source.start, (source.end - source.start).min(most_bytes).min(free_bytes)];
+            this.space.set_shared(vec![source]);
+            let written = this.write(to.descriptor, vec![piece], to_offset, fx);
+            this.list_shared_mappings();
+            written
+        };
+        let copied = match from.file.node {
+            Node::Written(file) if source.is_empty() && start < self.contents(file).len => {
+                self.lend_chunk(file, start, fx, write)?
+            }
+            _ => write(self, source, fx)?,
+        };
         match (from.pipe, from_offset) {
             (Some(id), _) => self.consume(id, copied),
             (None, Some(_)) => self.space.put_words(from.offset_at, &[start + copied])?,

@@ -85,6 +85,10 @@ impl Thread {
         let mut done = 0;
         if let Some(remote) = self.as_remote(&node) {
             done = self.read_remote(remote, start, limit(buffers, LARGEST_TRANSFER_BYTES))?;
+        } else if let Node::Written(file) = node
+            && self.has_chunks(file)
+        {
+            done = self.read_large(file, start, limit(buffers, LARGEST_TRANSFER_BYTES), fx)?;
         } else {
             for [address, len] in limit(buffers, LARGEST_TRANSFER_BYTES) {
                 done += self.read_node(&node, start.saturating_add(done), address, len)?;
@@ -189,7 +193,7 @@ impl Thread {
             Node::Written(file) => {
                 let start = match flags & libc::O_APPEND {
                     0 => at.unwrap_or(position),
-                    _ => self.contents(file).len,
+                    _ => self.contents(file).len - self.done_bytes(),
                 };
                 let done =
                     self.write_file(file, start, limit(buffers, LARGEST_TRANSFER_BYTES), fx)?;
@@ -228,7 +232,13 @@ impl Thread {
     ) -> Outcome {
         buffers.iter().try_for_each(|&[address, len]| self.space.bytes(address, len).map(drop))?;
         let end = start.saturating_add(total(&buffers));
-        if end > self.contents(file).len && end > start {
+        if end > start && end <= LARGEST_FILE_BYTES && self.is_large(file, end) {
+            self.begin_chunks(file, fx)?;
+            let done = self.transfer(file, start, buffers, true, fx).map_err(as_no_space)?;
+            self.warn_if_mapped(file);
+            self.note_modified(Node::Written(file));
+            return Ok(done);
+        } else if end > self.contents(file).len && end > start {
             self.resize(file, end, fx)?;
         }
         self.warn_if_mapped(file);
@@ -294,7 +304,7 @@ impl Thread {
             (Node::Written(_), 0) => self.extend_file(descriptor, end, fx),
             (Node::Written(_), libc::FALLOC_FL_KEEP_SIZE) => Ok(0),
             (Node::Written(file), PUNCH_HOLE) => {
-                self.fill_with_zeros(file, start..end);
+                self.fill_with_zeros(file, start..end, fx)?;
                 self.extend_file(descriptor, 0, fx)
             }
             (Node::Written(_), _) => fail(libc::EOPNOTSUPP),
@@ -307,23 +317,27 @@ impl Thread {
         self.ftruncate(descriptor, end.max(self.node_len(&node)), fx)
     }
 
-    /// Blocks only when the file grows.
+    /// Never blocks to empty the file.
     pub(super) fn resize(&mut self, file: u64, len: u64, fx: &mut Effects) -> Outcome<()> {
         let (old_len, capacity) = (self.contents(file).len, self.contents(file).capacity());
         if len > LARGEST_FILE_BYTES {
             return fail(libc::EFBIG);
         }
-        if len > capacity {
+        if len > capacity && self.is_large(file, len) {
+            self.begin_chunks(file, fx)?;
+            if len < old_len {
+                self.fill_with_zeros(file, len..LARGEST_FILE_BYTES, fx)?;
+            }
+        } else if len > capacity {
             let block_bytes =
                 (len - capacity).max(growth_bytes(capacity)).next_multiple_of(PAGE_BYTES);
-            let block = self.new_block(block_bytes, fx).map_err(|stop| {
-                if let Stop::Errno(_) = stop { Stop::Errno(libc::ENOSPC) } else { stop }
-            })?;
+            let block = self.new_block(block_bytes, fx).map_err(as_no_space)?;
             self.contents(file).blocks.push(block);
         } else if len < old_len {
+            self.end_chunks(file, fx)?;
             self.free_blocks(file, len, fx)?;
             // A mapping may have stored in the rest of the last page.
-            self.fill_with_zeros(file, len..old_len.next_multiple_of(PAGE_BYTES));
+            self.fill_with_zeros(file, len..old_len.next_multiple_of(PAGE_BYTES), fx)?;
         }
         self.contents(file).len = len;
         self.io.note_changed_file();
@@ -355,16 +369,22 @@ impl Thread {
         Ok(())
     }
 
-    fn fill_with_zeros(&mut self, file: u64, range: Range<u64>) {
+    fn fill_with_zeros(&mut self, file: u64, range: Range<u64>, fx: &mut Effects) -> Outcome<()> {
+        if self.has_chunks(file) {
+            return self.zero_large(file, range, fx).map_err(as_no_space);
+        }
         for (block, piece) in self.state.process.tree.contents[&file].pieces(range) {
             self.space.block_mut(block)[piece.start as usize..piece.end as usize].fill(0);
         }
+        Ok(())
     }
 
     /// Sends out what the thread leaves in the job's folder, file after file.
     pub(in crate::thread) fn hand_over_files(&mut self, fx: &mut Effects) -> Outcome<()> {
+        self.drop_loads();
         loop {
             self.hand_over_mode(fx)?;
+            self.hand_over_length(fx)?;
             let tree = &mut self.state.process.tree;
             let Some((path, node)) = tree.made.first_key_value() else { return Ok(()) };
             if let (Some(name), Node::Written(file)) = (path.strip_prefix(JOB_FOLDER), node) {
@@ -379,9 +399,13 @@ impl Thread {
                     let bytes = &self.space.block_mut(block)[piece.start as usize..end as usize];
                     tree.handed_over_bytes += ready(self.io.try_write(&stream, bytes, fx))? as u64;
                 }
+                let (file, name) = (*file, name.to_owned());
+                self.hand_over_chunks(file, &name, fx)?;
             }
+            let tree = &mut self.state.process.tree;
             tree.made.pop_first();
             (tree.handed_over_bytes, self.modes.is_handed_over) = (0, false);
+            self.modes.is_length_handed_over = false;
         }
     }
 
@@ -393,6 +417,11 @@ impl Thread {
             .get_mut(&file)
             .expect("a file lasts while it can be reached")
     }
+}
+
+/// A file that cannot have the memory that it needs is as one on a full disk.
+fn as_no_space(stop: Stop) -> Stop {
+    if let Stop::Errno(libc::ENOMEM) = stop { Stop::Errno(libc::ENOSPC) } else { stop }
 }
 
 /// The least that a file grows by. That keeps its blocks few, but it is charged, so it must stay small.

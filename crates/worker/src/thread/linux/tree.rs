@@ -9,7 +9,7 @@
 //! ```
 //!
 //! A written file's bytes lie in blocks of the thread's own extents, so they move and roll back
-//! with it. Folders are implied by the paths of what they hold, and an input whose name ends in `/`
+//! with it. A [large one](super::large_files) goes on in chunks. Folders are implied by the paths of what they hold, and an input whose name ends in `/`
 //! implies one that is empty.
 
 use crate::job_files::Inputs;

@@ -299,6 +299,7 @@ impl Rig {
                 panic!("no job is coupled here")
             }
             Event::ShowsFiles { .. } => Vec::new(),
+            Event::Chunks(_) => panic!("these programs write no large file"),
             Event::Stopped { .. } | Event::CaughtUp { .. } => panic!("no thread is stopped here"),
             Event::Need(Need::Files) => vec![Command::FilesRecorded],
             Event::Spawn { .. }
@@ -328,6 +329,7 @@ impl Rig {
                     Stream::EmptyFile(name) => drop(seen.files.insert(name, Vec::new())),
                     Stream::File(name) => seen.files.entry(name).or_default().extend(new),
                     Stream::Mode(..) => {}
+                    Stream::Spans(_) | Stream::Length(..) => panic!("no file is large here"),
                     Stream::Restart => panic!("no thread is stopped here"),
                 }
                 vec![Command::Stored(Mark::default().after(&seen.output))]

@@ -1,0 +1,170 @@
+//! Answers nodes about [volumes](tidewater_protocol::chunks): where a new one goes, whether its tenant has room,
+//! and what may be deleted.
+
+use super::State;
+use crate::error::{Error, Result};
+use crate::records::Key;
+use std::collections::BTreeSet;
+use tidewater_model::units::Size;
+use tidewater_model::{JobId, JobRef, NodeId};
+use tidewater_protocol::chunks::{
+    ChunkId, Copies, Fate, LOST, NoRoom, Volume, VolumeId, VolumeName, Writer,
+};
+use tidewater_protocol::ending::Obstacle;
+use tidewater_protocol::entry::Holder;
+use tidewater_protocol::wire::chunks::{VolumeOp, VolumeQuestion, VolumeReply};
+
+impl State {
+    pub fn answer_of_volumes(&mut self, sender: &str, question: &VolumeQuestion) -> VolumeReply {
+        let Ok(node) = self.node_id(sender) else { return VolumeReply::Later };
+        match question {
+            VolumeQuestion::Owner(key, epoch, op) if self.is_current(sender, *key, *epoch) => {
+                let JobRef { job, task } = self.jobs[&key.job].submission.job.reference();
+                let writer = Writer { job, task, key: *key };
+                self.serve_owner(node, writer, op).unwrap_or_else(|why| {
+                    self.volumes.close(writer);
+                    // It is new, so only a checkpoint from after this refusal can have heard of it.
+                    let horizon = ChunkId(self.next_volume_id().chunks().end);
+                    VolumeReply::Refused { why, horizon }
+                })
+            }
+            VolumeQuestion::Owner(..) => VolumeReply::Later,
+            VolumeQuestion::Fates(names) => {
+                let fate = |name: &VolumeName| match self.lineage.includes(name.opened_at) {
+                    true => self.volumes.fate(node, *name),
+                    false => Fate::LeaveAlone,
+                };
+                VolumeReply::Fates(names.iter().map(fate).collect())
+            }
+            VolumeQuestion::Damaged(chunks) => {
+                chunks.iter().for_each(|&(name, id)| self.volumes.note_damage(node, name, id));
+                VolumeReply::Done
+            }
+        }
+    }
+
+    fn serve_owner(
+        &mut self,
+        node: NodeId,
+        writer: Writer,
+        op: &VolumeOp,
+    ) -> Result<VolumeReply, NoRoom> {
+        let (tenant, key) = (self.tenant_of(writer.job), writer.key);
+        let over_quota = |why: Error| NoRoom::Quota(why.to_string());
+        Ok(match op {
+            VolumeOp::Open { bytes, full, failed } => {
+                self.check_storage(tenant, *bytes).map_err(over_quota)?;
+                self.check_records(tenant, 1, 0).map_err(over_quota)?;
+                let replicas = self.place_volume(node, writer, full, failed)?;
+                replicas.map_or(VolumeReply::Later, |it| self.open_volume(writer, it))
+            }
+            VolumeOp::Commit { first, lens } => {
+                let bytes = lens.iter().copied().map(u64::from).sum();
+                self.check_storage(tenant, bytes).map_err(over_quota)?;
+                match self.volumes.commit(writer, *first, lens) {
+                    true => VolumeReply::Done,
+                    false => VolumeReply::Closed,
+                }
+            }
+            VolumeOp::Release(needed) => {
+                if self.directory.entry(key).is_some_and(|entry| entry.may_release_chunks()) {
+                    self.volumes.release(writer, needed);
+                }
+                VolumeReply::Done
+            }
+            VolumeOp::Locate(id) => {
+                let volume = self.volumes.get(*id).filter(|it| it.writer == writer);
+                volume.map_or(VolumeReply::Closed, |it| VolumeReply::At(self.copies(it)))
+            }
+        })
+    }
+
+    /// `None` while too few machines that may have room are up.
+    fn place_volume(
+        &self,
+        node: NodeId,
+        writer: Writer,
+        full: &BTreeSet<NodeId>,
+        failed: &BTreeSet<NodeId>,
+    ) -> Result<Option<Vec<Holder>>, NoRoom> {
+        let has_room = |node| !full.contains(&node);
+        let lot = writer.lot(self.last_ids.volume);
+        let choose =
+            |usable: &dyn Fn(NodeId) -> bool| self.roster.choose(lot, node, &[], None, &[], usable);
+        let chosen =
+            choose(&|node| has_room(node) && !failed.contains(&node)).or_else(|| choose(&has_room));
+        if chosen.is_some()
+            || full.is_empty()
+            || self.roster.obstacle(has_room) != Some(Obstacle::Permanent)
+        {
+            return Ok(chosen);
+        }
+        Err(NoRoom::Disks(format!(
+            "the nodes' disks are full, with {} of this job's files; delete ended jobs with \
+             `tidewater rm`, or add a node",
+            Size(self.volumes.bytes_of(writer.job))
+        )))
+    }
+
+    fn next_volume_id(&mut self) -> VolumeId {
+        self.last_ids.volume.0 += 1;
+        self.writes.put(Key::LastIds, &self.last_ids);
+        self.last_ids.volume
+    }
+
+    fn open_volume(&mut self, writer: Writer, replicas: Vec<Holder>) -> VolumeReply {
+        let (id, opened_at) = (self.next_volume_id(), self.position());
+        self.volumes.open(VolumeName { id, secret: rand::random(), opened_at }, writer, replicas);
+        VolumeReply::At(self.copies(self.volumes.get(id).expect("it has just been opened")))
+    }
+
+    pub(super) fn copies(&self, volume: &Volume) -> Copies {
+        let known = volume.replicas.iter().filter(|it| self.nodes.contains_key(&it.node));
+        let replicas = known.map(|it| (it.node, self.contact_of(it.node))).collect();
+        Copies { name: volume.name, replicas }
+    }
+
+    /// Where a chunk that the job's output names can be read just now.
+    pub fn copies_of(&self, job: JobId, chunk: ChunkId) -> Result<Copies> {
+        let is_it = |it: &&Volume| it.writer.job == job && it.chunks.contains_key(&chunk.0);
+        let volume = self.volumes.get(chunk.volume()).filter(is_it);
+        let volume = volume.filter(|it| !self.is_chunk_lost(it, chunk));
+        let volume = volume.ok_or_else(|| Error::Lost(format!("job {job}: {LOST}")))?;
+        let copies = self.copies(volume);
+        if copies.replicas.iter().any(|(_, address)| address.is_some()) {
+            return Ok(copies);
+        }
+        let names = Vec::from_iter(copies.replicas.iter().map(|(node, _)| self.name_of(*node)));
+        Err(Error::Unavailable(format!(
+            "a part of the file is only on {}; bring that back",
+            names.join(" and ")
+        )))
+    }
+
+    /// Fails unless all these chunks can be read just now.
+    pub fn check_chunks(&self, job: JobId, mut chunks: std::ops::Range<u64>) -> Result<()> {
+        while !chunks.is_empty() {
+            let volume = self.copies_of(job, ChunkId(chunks.start))?.name.id;
+            let volume = self.volumes.get(volume).expect("it has the chunk");
+            let run = volume.chunks.get_key_value(&chunks.start).expect("it has the chunk").0;
+            let lost =
+                self.lost_chunks(volume).iter().map(|it| it.0).filter(|it| *it > chunks.start);
+            chunks.start = lost.fold(run.end, u64::min);
+        }
+        Ok(())
+    }
+
+    /// The job must be on record.
+    pub fn tenant_of(&self, job: JobId) -> tidewater_model::TenantId {
+        self.jobs[&job].submission.job.tenant
+    }
+
+    pub(super) fn save_volumes(&mut self) {
+        for (VolumeId(id), volume) in self.volumes.take_changes() {
+            match volume {
+                Some(volume) => self.writes.put(Key::Volume(id), volume),
+                None => self.writes.delete(Key::Volume(id)),
+            }
+        }
+    }
+}

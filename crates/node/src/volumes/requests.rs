@@ -1,0 +1,253 @@
+//! Stores and loads the chunks that a thread asks for, and releases those that it no longer needs.
+//!
+//! A thread's own garbage may be what fills the disks or its quota. So it is refused a chunk only when it has
+//! been checkpointed, the garbage has been released, and there is still no room.
+
+use super::Owner;
+use super::read::read_chunk;
+use super::write::{Appended, Appender};
+use crate::session::Session;
+use bytes::Bytes;
+use std::collections::BTreeSet;
+use std::mem::take;
+use std::time::{Duration, Instant};
+use tidewater_model::ThreadKey;
+use tidewater_protocol::chunks::{
+    CHUNK_BYTES, ChunkId, Copies, MOST_FLUSHES, MOST_LOADS, Releases,
+};
+use tidewater_protocol::wire::chunks::{ChunkCommand, ChunkEvent, Store, VolumeOp, VolumeReply};
+use tidewater_protocol::wire::worker::Command;
+use tidewater_storage::Chunk;
+use tidewater_transport::Class;
+use tokio::time::sleep;
+
+const RETRY: Duration = Duration::from_millis(50);
+const LONGEST_RETRY: Duration = Duration::from_secs(1);
+/// A worker is sent no more chunks while it has this much to read.
+const BACKLOG_BYTES: u64 = 16 * CHUNK_BYTES;
+
+/// Dropping it makes its tasks' results void.
+#[derive(Default)]
+pub struct Requests {
+    /// Tells it from those before it. 0 until it has a task.
+    serial: u64,
+    stores: Vec<Store>,
+    appender: Option<Box<Appender>>,
+    is_storing: bool,
+    /// After a refusal: the horizon up to which garbage must be released before the next try.
+    reclaiming: Option<ChunkId>,
+    is_releasing: bool,
+    loads: BTreeSet<ChunkId>,
+    loading: BTreeSet<ChunkId>,
+    /// Where the last chunk was read from.
+    last_read: Option<Box<Copies>>,
+}
+
+enum Loaded {
+    From(Copies, Chunk),
+    Lost,
+    TryAgain,
+}
+
+impl Requests {
+    pub fn take(&mut self, event: ChunkEvent) {
+        match event {
+            ChunkEvent::Store { new, wanted } => {
+                self.stores.retain(|store| wanted.contains(&store.ticket));
+                self.stores.extend(new);
+                self.stores.truncate(MOST_FLUSHES);
+            }
+            ChunkEvent::Load { new, wanted } => {
+                self.loads.extend(new);
+                self.loads.retain(|chunk| wanted.contains(chunk));
+            }
+        }
+    }
+
+    fn may_store(&self, releases: &Releases, cannot_be_saved: bool) -> bool {
+        let is_reclaimed = |horizon| cannot_be_saved || releases.has_released_up_to(horizon);
+        !self.is_storing && !self.stores.is_empty() && self.reclaiming.is_none_or(is_reclaimed)
+    }
+}
+
+impl Session {
+    pub fn serve_chunks(&mut self, key: ThreadKey, now: Instant) {
+        let copy = &self.thread(key).copy;
+        if copy.wishes.chunks.may_store(&copy.releases, copy.saving.lacks_room()) {
+            self.store_chunks(key);
+        }
+        self.load_chunks(key, now);
+        self.release_chunks(key);
+    }
+
+    fn requests(&mut self, key: ThreadKey) -> &mut Requests {
+        &mut self.thread(key).copy.wishes.chunks
+    }
+
+    /// Does `work` in the pool. Its result is taken only if the thread still waits for it here.
+    fn work_on_chunks<T: Send + 'static>(
+        &mut self,
+        key: ThreadKey,
+        work: impl AsyncFnOnce(Owner) -> T + Send + 'static,
+        then: impl FnOnce(&mut Self, T) + Send + 'static,
+    ) {
+        let (flow, epoch) =
+            (self.hosted(key.job).flow(Class::Checkpoint), self.thread(key).custody.epoch());
+        let (owner, handle) =
+            (Owner { node: self.node.clone(), key, epoch, flow }, self.handle.clone());
+        let result = self.node.pool.run(flow, async move || work(owner).await);
+        if self.requests(key).serial == 0 {
+            self.requests(key).serial = self.serial();
+        }
+        let serial = self.requests(key).serial;
+        tokio::spawn(async move {
+            let result = result.await;
+            handle.post(move |session| {
+                if session
+                    .threads
+                    .get(&key)
+                    .is_some_and(|it| it.copy.wishes.chunks.serial == serial)
+                {
+                    then(session, result);
+                    session.stir(key);
+                }
+            });
+        });
+    }
+
+    fn store_chunks(&mut self, key: ThreadKey) {
+        let (tracker, requests) = (self.thread(key).copy.tracker.clone(), self.requests(key));
+        let (batch, mut appender) =
+            (requests.stores.clone(), requests.appender.take().unwrap_or_default());
+        requests.is_storing = true;
+        let append = async move |owner| {
+            let appended = appender.append(&owner, &tracker, &batch).await;
+            if matches!(appended, Appended::TryAgain) {
+                sleep(LONGEST_RETRY.min(RETRY * appender.failures)).await;
+                appender.failures += 1;
+            }
+            (appender, appended)
+        };
+        self.work_on_chunks(key, append, move |session, (appender, appended)| {
+            let requests = session.requests(key);
+            (requests.appender, requests.is_storing) = (Some(appender), false);
+            session.on_appended_chunks(key, appended);
+        });
+    }
+
+    fn on_appended_chunks(&mut self, key: ThreadKey, appended: Appended) {
+        let Requests { stores, reclaiming, .. } = self.requests(key);
+        let (answers, horizon) = match appended {
+            Appended::TryAgain => return,
+            Appended::Stored(answers, horizon) => {
+                *reclaiming = None;
+                (answers, horizon)
+            }
+            Appended::Refused(why, horizon) if take(reclaiming).is_some() => {
+                (stores.iter().map(|store| (store.ticket, Err(why.clone()))).collect(), horizon)
+            }
+            Appended::Refused(_, horizon) => {
+                *reclaiming = Some(horizon);
+                (Vec::new(), horizon)
+            }
+        };
+        stores.retain(|store| answers.iter().all(|(ticket, _)| *ticket != store.ticket));
+        self.command(key, Command::Chunks(ChunkCommand::Stored { answers, horizon }));
+    }
+
+    fn release_chunks(&mut self, key: ThreadKey) {
+        let thread = self.thread(key);
+        if !thread.custody.is_settled() || thread.copy.wishes.chunks.is_releasing {
+            return;
+        }
+        if thread
+            .copy
+            .wishes
+            .chunks
+            .reclaiming
+            .is_some_and(|it| !thread.copy.releases.has_captured_up_to(it))
+        {
+            thread.copy.saving.want(true);
+        }
+        let Some(needed) = thread.copy.releases.due(thread.is_checkpoint_committed()).cloned()
+        else {
+            return;
+        };
+        self.requests(key).is_releasing = true;
+        let release =
+            async move |owner: Owner| match owner.ask(VolumeOp::Release(needed.clone())).await {
+                VolumeReply::Done => Some(needed),
+                _ => {
+                    sleep(RETRY).await;
+                    None
+                }
+            };
+        self.work_on_chunks(key, release, move |session, released| {
+            session.requests(key).is_releasing = false;
+            released.into_iter().for_each(|it| session.thread(key).copy.releases.on_released(it));
+        });
+    }
+
+    fn load_chunks(&mut self, key: ThreadKey, now: Instant) {
+        let Requests { loads, loading, .. } = self.requests(key);
+        let due =
+            Vec::from_iter(loads.difference(loading).take(MOST_LOADS - loading.len()).copied());
+        for id in due {
+            if self.worker(key.job).is_some_and(|it| it.sender.backlog_bytes() > BACKLOG_BYTES) {
+                return self.stir_at(key, now + RETRY / 10);
+            }
+            self.requests(key).loading.insert(id);
+            let known = self.requests(key).last_read.clone().filter(|it| it.name.id == id.volume());
+            let load = async move |owner| {
+                let loaded = load(&owner, known.map(|it| *it), id).await;
+                if matches!(loaded, Loaded::TryAgain) {
+                    sleep(RETRY).await;
+                }
+                loaded
+            };
+            self.work_on_chunks(key, load, move |session, it| session.on_loaded_chunk(key, id, it));
+        }
+    }
+
+    fn on_loaded_chunk(&mut self, key: ThreadKey, id: ChunkId, loaded: Loaded) {
+        let requests = self.requests(key);
+        requests.loading.remove(&id);
+        match loaded {
+            Loaded::TryAgain => requests.last_read = None,
+            _ if !requests.loads.remove(&id) => {}
+            Loaded::From(copies, chunk) => {
+                requests.last_read = Some(copies.into());
+                self.command(
+                    key,
+                    Command::Chunks(ChunkCommand::Loaded(id, Some(Bytes::from_owner(chunk)))),
+                );
+            }
+            // It may only have been read ahead, and have been released since.
+            Loaded::Lost => self.command(key, Command::Chunks(ChunkCommand::Loaded(id, None))),
+        }
+    }
+}
+
+async fn load(owner: &Owner, known: Option<Copies>, id: ChunkId) -> Loaded {
+    let locate = async || match owner.ask(VolumeOp::Locate(id.volume())).await {
+        VolumeReply::At(copies) => Ok(copies),
+        VolumeReply::Closed => Err(Loaded::Lost),
+        _ => Err(Loaded::TryAgain),
+    };
+    let read = async {
+        let copies = match known {
+            Some(copies) => copies,
+            None => locate().await?,
+        };
+        let turn = owner.node.chunk_turns.take(owner.flow.tenant).await;
+        let read = read_chunk(&owner.node, owner.flow, &copies, id).await;
+        drop(turn);
+        Ok(match read {
+            Ok(Some(chunk)) => Loaded::From(copies, chunk),
+            // The volume may have been moved.
+            Ok(None) if locate().await? == copies => Loaded::Lost,
+            _ => Loaded::TryAgain,
+        })
+    };
+    read.await.unwrap_or_else(|loaded| loaded)
+}

@@ -1,0 +1,242 @@
+//! The chunks of large files, in one sparse file for each volume.
+//!
+//! ```text
+//! volume   slot │ slot │ …                one for each of its ids
+//! slot     header page │ the chunk's pages
+//! header   secret: u64 │ id: u64 │ length: u64 │ checksum of the pages: u64      all little-endian
+//! ```
+//!
+//! Invariant: a read succeeds only if the whole header is right. The catalog says which slots must be whole, so
+//! there is no journal. I/O bypasses the page cache.
+
+use crate::{Block, PAGE, folder};
+use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, OFlags};
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io;
+use std::ops::{Deref, DerefMut};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use tidewater_protocol::chunks::{
+    CHUNK_BYTES, ChunkId, Runs, VOLUME_CHUNKS, VolumeId, VolumeName, checksum,
+};
+use tidewater_protocol::lineage::{ClusterId, Position};
+
+const SLOT_BYTES: u64 = PAGE as u64 + CHUNK_BYTES;
+/// A new buffer costs as much in page faults as filling it does.
+const MOST_SPARE_BUFFERS: usize = 8;
+
+static SPARE_BUFFERS: Mutex<Vec<Block>> = Mutex::new(Vec::new());
+
+pub struct VolumeStore {
+    dir: PathBuf,
+    /// Those that should be here, so that one whose file vanishes is missed.
+    names: Mutex<BTreeSet<VolumeName>>,
+}
+
+/// Writes one volume. Nothing is durable before [`VolumeWriter::sync`].
+pub struct VolumeWriter {
+    name: VolumeName,
+    file: File,
+}
+
+/// A chunk's bytes, with room for its header before them. At first they may be another chunk's.
+pub struct Chunk {
+    slot: Option<Block>,
+    len: usize,
+}
+
+impl VolumeStore {
+    pub fn open(dir: impl AsRef<Path>) -> io::Result<Self> {
+        let (dir, mut names) = (std::path::absolute(dir)?, BTreeSet::new());
+        folder::create(&dir)?;
+        for entry in fs::read_dir(&dir)? {
+            names.extend(entry?.file_name().to_str().and_then(parse_name));
+        }
+        Ok(Self { dir, names: names.into() })
+    }
+
+    pub fn names(&self) -> Vec<VolumeName> {
+        self.names.lock().iter().copied().collect()
+    }
+
+    /// Whether so many bytes more would leave `reserve_bytes` free, or an eighth of a small disk.
+    pub fn has_room(&self, bytes: u64, reserve_bytes: u64) -> io::Result<bool> {
+        let disk = rustix::fs::statvfs(&self.dir)?;
+        let reserve_bytes = reserve_bytes.min(disk.f_blocks * disk.f_frsize / 8);
+        Ok(disk.f_bavail * disk.f_frsize >= bytes + reserve_bytes)
+    }
+
+    pub fn writer(&self, name: VolumeName) -> io::Result<VolumeWriter> {
+        self.names.lock().insert(name);
+        let file = self.file(name, true)?;
+        if file.metadata()?.len() == 0 {
+            folder::sync(&self.dir)?;
+        }
+        Ok(VolumeWriter { name, file })
+    }
+
+    /// `None` if the chunk is missing or damaged. An error may pass.
+    pub fn read(&self, name: VolumeName, id: ChunkId) -> io::Result<Option<Chunk>> {
+        use rustix::io::Errno;
+        let mut chunk = Chunk::new(0)?;
+        let read = self.file(name, false).and_then(|it| it.read_at(chunk.slot(), offset_of(id)));
+        let read_bytes = match read.as_ref().map_err(Errno::from_io_error) {
+            Err(Some(Errno::NOENT | Errno::IO | Errno::BADMSG | Errno::UCLEAN)) => 0,
+            _ => read?,
+        };
+        let len = u64::from_le_bytes(chunk.slot().as_chunks().0[2]);
+        chunk.len = (len as usize).min(read_bytes.saturating_sub(PAGE));
+        let header = header(name, id, &chunk, checksum(&chunk));
+        Ok((read_bytes > PAGE && chunk.slot().starts_with(&header)).then_some(chunk))
+    }
+
+    /// Frees every slot before `below` that is not among `chunks`. Returns one of those, if it is plainly missing.
+    pub fn trim(
+        &self,
+        name: VolumeName,
+        chunks: &Runs<u32>,
+        below: ChunkId,
+    ) -> io::Result<Option<ChunkId>> {
+        let last = chunks.last_range_value().map(|(run, _)| ChunkId(run.end - 1));
+        let file = match self.file(name, false) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(last),
+            file => file?,
+        };
+        for gap in chunks.gaps(&(name.id.chunks().start..below.0)) {
+            let (offset, len) = (offset_of(ChunkId(gap.start)), (gap.end - gap.start) * SLOT_BYTES);
+            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            if let Err(error) = rustix::fs::fallocate(&file, flags, offset, len) {
+                tracing::debug!(%error, "could not return a volume's space to the filesystem");
+            }
+        }
+        let len = file.metadata()?.len();
+        Ok(last.filter(|&last| len <= offset_of(last)))
+    }
+
+    pub fn delete(&self, name: VolumeName) -> io::Result<()> {
+        self.names.lock().remove(&name);
+        folder::remove(&self.path(name)).inspect_err(|_| _ = self.names.lock().insert(name))
+    }
+
+    fn file(&self, name: VolumeName, create: bool) -> io::Result<File> {
+        let mut options = File::options();
+        let file =
+            options.read(true).write(true).create(create).mode(0o600).open(self.path(name))?;
+        // The heap has warned of a filesystem that cannot.
+        let _ = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT);
+        Ok(file)
+    }
+
+    fn path(&self, VolumeName { id, secret, opened_at: at }: VolumeName) -> PathBuf {
+        let words = [id.0, secret, at.cluster.0, at.term, at.nonce, at.batch];
+        self.dir.join(words.map(|word| format!("{word:x}")).join("-"))
+    }
+}
+
+fn parse_name(text: &str) -> Option<VolumeName> {
+    let words = text.split('-').map(|word| u64::from_str_radix(word, 16).ok());
+    let [id, secret, cluster, term, nonce, batch] = *words.collect::<Option<Vec<_>>>()? else {
+        return None;
+    };
+    let opened_at = Position { cluster: ClusterId(cluster), term, nonce, batch };
+    Some(VolumeName { id: VolumeId(id), secret, opened_at })
+}
+
+fn offset_of(id: ChunkId) -> u64 {
+    id.0 % VOLUME_CHUNKS * SLOT_BYTES
+}
+
+fn header(name: VolumeName, id: ChunkId, bytes: &[u8], checksum: u64) -> Vec<u8> {
+    [name.secret, id.0, bytes.len() as u64, checksum].map(u64::to_le_bytes).concat()
+}
+
+impl VolumeWriter {
+    /// `checksum` is the sender's, so bytes that were damaged on their way do not read back.
+    pub fn write(&self, id: ChunkId, chunk: &mut Chunk, checksum: u64) -> io::Result<()> {
+        let (mut header, len) = (header(self.name, id, chunk, checksum), chunk.len);
+        header.resize(PAGE, 0);
+        chunk.slot()[..PAGE].copy_from_slice(&header);
+        self.file.write_all_at(&chunk.slot()[..PAGE + len], offset_of(id))
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+}
+
+impl Chunk {
+    pub fn new(len: u32) -> io::Result<Self> {
+        if u64::from(len) > CHUNK_BYTES || !(len as usize).is_multiple_of(PAGE) {
+            return Err(io::Error::other(format!("no chunk has {len} bytes")));
+        }
+        let spare = SPARE_BUFFERS.lock().pop();
+        let slot = spare.or_else(|| Some(Block::zeroed(SLOT_BYTES as usize)));
+        Ok(Self { slot, len: len as usize })
+    }
+
+    pub fn free_spare_buffers() {
+        SPARE_BUFFERS.lock().clear();
+    }
+
+    fn slot(&mut self) -> &mut [u8] {
+        self.slot.as_mut().expect("taken only on drop")
+    }
+}
+
+impl Drop for Chunk {
+    fn drop(&mut self) {
+        let mut spare = SPARE_BUFFERS.lock();
+        let has_room = spare.len() < MOST_SPARE_BUFFERS;
+        spare.extend(self.slot.take_if(|_| has_room));
+    }
+}
+
+impl Deref for Chunk {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.slot.as_ref().expect("taken only on drop")[PAGE..][..self.len]
+    }
+}
+
+impl DerefMut for Chunk {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        let len = self.len;
+        &mut self.slot()[PAGE..][..len]
+    }
+}
+
+impl AsRef<[u8]> for Chunk {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}
+
+#[test]
+fn a_chunk_reads_back_until_it_is_damaged_misplaced_or_trimmed() {
+    let dir = tempfile::tempdir().unwrap();
+    let name = VolumeName { id: VolumeId(3), secret: 7, ..VolumeName::default() };
+    let ids = [0, 1, 2, 3].map(|nth| ChunkId(name.id.chunks().start + nth));
+    let writer = VolumeStore::open(&dir).unwrap().writer(name).unwrap();
+    for id in ids {
+        let mut chunk = Chunk::new(2 * PAGE as u32).unwrap();
+        chunk.fill(9);
+        writer.write(id, &mut chunk, checksum(&[9; 2 * PAGE])).unwrap();
+    }
+    let store = VolumeStore::open(&dir).unwrap();
+    assert_eq!(store.names(), [name]);
+    let file = File::options().read(true).write(true).open(store.path(name)).unwrap();
+    let mut first_header = [0; PAGE];
+    file.read_exact_at(&mut first_header, 0).unwrap();
+    file.write_all_at(&first_header, offset_of(ids[1])).unwrap();
+    file.write_all_at(&[8], offset_of(ids[2]) + 5000).unwrap();
+    let kept = Runs::from_iter([(ids[1].0..ids[3].0 + 1, 0)]);
+    assert_eq!(store.trim(name, &kept, ids[3]).unwrap(), None);
+
+    let read = ids.map(|id| store.read(name, id).unwrap().map(|chunk| chunk.to_vec()));
+    assert!(read == [None, None, None, Some(vec![9; 2 * PAGE])]);
+    file.set_len(offset_of(ids[3])).unwrap();
+    assert_eq!(store.trim(name, &kept, ids[3]).unwrap(), Some(ids[3]));
+}
