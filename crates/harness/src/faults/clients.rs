@@ -1,5 +1,7 @@
 //! The tenants: they submit jobs, retry, follow their output, and keep asking for moves and suspensions.
 
+mod batches;
+
 use super::audit::Audit;
 use super::calm;
 use super::history::{Event, Role, hash_more};
@@ -63,6 +65,7 @@ impl<'a> Clients<'a> {
         }
         let quota = TenantChange { max_threads: Some(GREEDY_QUOTA), ..weighing(greedy_weight) };
         client.add_tenant(GREEDY, &quota)?;
+        client.add_tenant(batches::TENANT, &batches::limits())?;
         let [witness, greedy] =
             programs.each_ref().map(|program| client.prepare(&Launch::new(program), &mut |_| ()));
         Ok(Self { audit, witness: witness?, greedy: greedy?, recovery: Some(Recovery::Thread) })

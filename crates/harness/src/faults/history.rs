@@ -42,6 +42,14 @@ pub enum Event {
         succeeded: bool,
         reason: Option<String>,
     },
+    /// An array has ended. Its indices were `0..count`, and a job was queued to start after it.
+    Tasks {
+        job: String,
+        count: u32,
+        tasks: Vec<Task>,
+        /// That job was seen to have started while the array had yet to end.
+        was_overtaken: bool,
+    },
     /// A job was seen to be all on disk.
     Suspended {
         job: String,
@@ -103,11 +111,20 @@ pub enum Event {
     },
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Task {
+    pub index: u32,
+    pub succeeded: bool,
+    pub output: String,
+}
+
 /// What a job is there for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     Talker,
+    /// An array, or another job that waits in the queue.
+    Queued,
     Spinner {
         tenant: String,
         weight: f64,

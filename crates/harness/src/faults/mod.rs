@@ -148,6 +148,7 @@ fn run(args: &Args) -> Result<PathBuf> {
                 .map(|(it, rng)| scope.spawn(move || clients.talk(it, 0, &TALKER_STEPS, rng))),
         );
         tenants.extend([rng()].map(|rng| scope.spawn(move || clients.grab(rng))));
+        tenants.push(scope.spawn(|| clients.queue()));
         for rng in [rng(), rng(), rng()] {
             scope.spawn(move || clients.shuffle(rng));
         }

@@ -1,8 +1,9 @@
 //! `witness talk STEPS` or `witness spin`: the load of `cargo xtask faults`, which judges it.
 //! `witness talk-childless STEPS` never spawns, as a job that recovers as a whole cannot.
 //! `witness talk-in-step STEPS` also waits for its neighbour in each step, and spawns only in the last quarter.
+//! `witness task` prints `began INDEX VALUE`, sleeps, and prints `ended INDEX VALUE`. Each birth draws another value.
 //!
-//! Every rank keeps a [`Beacon`] for the harness to read from outside, and first prints
+//! Every other rank keeps a [`Beacon`] for the harness to read from outside, and first prints
 //! `beacon ADDRESS`. One that spins prints no more. One that talks folds the clock, randomness, arrival
 //! order and timeouts into a state that decides all that it does, and prints what that was:
 //!
@@ -264,9 +265,23 @@ fn survey_homes(ranks: &[u64]) {
     println!("homes {}", Vec::from_iter(homes.iter().map(u64::to_string)).join(" "));
 }
 
+fn task() {
+    let index = std::env::var("TIDEWATER_INDEX").map_or(0, |it| it.parse::<u64>().unwrap());
+    let value = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos();
+    println!("began {index} {value}");
+    if index % 2 == 1 {
+        tidewater::checkpoint();
+    }
+    std::thread::sleep(Duration::from_secs(index % 3));
+    println!("ended {index} {value}");
+}
+
 fn main() {
     test_programs::use_native_counter();
     tidewater::main(|| {
+        if mode() == "task" {
+            return task();
+        }
         BEACON.light();
         if mode() == "spin" {
             spin();

@@ -4,6 +4,7 @@ mod beacons;
 mod jobs;
 mod shares;
 mod stories;
+mod tasks;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,7 @@ pub enum Promise {
     OutputOnce,
     SpawnOnce,
     SubmissionOnce,
+    TaskOnce,
     NoLeaks,
     CarriesOn,
 }
@@ -35,6 +37,7 @@ impl fmt::Display for Promise {
             Self::OutputOnce => "output once",
             Self::SpawnOnce => "spawns once",
             Self::SubmissionOnce => "submissions once",
+            Self::TaskOnce => "tasks once",
             Self::NoLeaks => "nothing leaks",
             Self::CarriesOn => "jobs carry on",
         })
@@ -88,6 +91,7 @@ pub fn check(history: &[Entry], lease_s: f64) -> Verdict {
     let states = stories::check(history, &outputs, &mut verdict);
     beacons::check(history, lease_s, &states, &mut verdict);
     jobs::check(history, &outputs, &mut verdict);
+    tasks::check(history, &mut verdict);
     shares::check(history, lease_s, &mut verdict);
     verdict
 }

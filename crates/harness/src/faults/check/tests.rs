@@ -1,7 +1,7 @@
 //! A small history that keeps every promise, and one change to it that breaks each.
 
 use super::{Promise, Promise::*, check};
-use crate::faults::history::{Entry, Event, Role, Sighting, hash_more};
+use crate::faults::history::{Entry, Event, Role, Sighting, Task, hash_more};
 
 const RANK_0: &str = "beacon 8\nsent 1 5\nspawned 9 3\nstep 1 0 11\nsent 1 6\njoined 9 4\n\
                       step 2 11 12\nhomes 8 16 24\ndone\n";
@@ -219,4 +219,21 @@ fn delivered(second: u32, whole: bool) -> (f64, Event) {
     let cpu_s = [("light".into(), f64::from(whole)), ("heavy".into(), 3.0)].into();
     let missing_from = (!whole).then(|| "node-0".into()).into_iter().collect();
     (second.into(), Event::Delivered { seconds: 1.0, whole, missing_from, queued_s: 0.0, cpu_s })
+}
+
+#[test]
+fn a_task_that_is_lost_repeated_or_overtaken_is_noticed() {
+    let array = |count, output: &str, succeeded, was_overtaken| {
+        let tasks = vec![Task { index: 0, succeeded, output: output.into() }];
+        broken([(1.0, Event::Tasks { job: "j".into(), count, tasks, was_overtaken })])
+    };
+    let once = "began 0 5\nended 0 5\n";
+    assert_eq!(array(1, once, true, false), []);
+    for output in ["", "began 0 5\n", "began 0 5\nended 0 6\n", &once.repeat(2)] {
+        assert_eq!(array(1, output, true, false), [TaskOnce]);
+    }
+    for (count, succeeded, was_overtaken) in [(2, true, false), (1, false, false), (1, true, true)]
+    {
+        assert_eq!(array(count, once, succeeded, was_overtaken), [TaskOnce]);
+    }
 }
