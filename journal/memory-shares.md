@@ -32,6 +32,7 @@ hold one large borrower, every demand fits the sum, so nobody would be beyond a 
 | A waiting allocation displaces its tenant's running jobs after a turn | Not built. Every job of a batch would start, and fill the disks. | It waits for them to end. |
 | Only suspended threads get turns | An independent audit cancelled a suspended job behind a later one. Its thread was restored as a lost one, and waited until that job ended. | Lost threads get turns too. |
 | `suspend` restores a lost thread, and then saves it | In the same audit it never returned, since there was no room. | The thread is left on disk. |
+| A drain that finds no room suspends whatever is left on its node | Not built. An owner would stand still for two checkpoints, and a thread that fits nowhere else would stop until the node is back. | Its threads claim room as waiting ones do, and the planner moves them. |
 
 While threads are on disk, a thirty-second of the memory is kept free, so that a small job need wait for no checkpoint.
 

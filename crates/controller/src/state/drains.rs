@@ -14,7 +14,9 @@ use tidewater_protocol::wire::control::{DrainProgress, JobLoad, Reply};
 
 /// A drain for which the planner has had no order for this long is stuck.
 const DRAIN_PATIENCE: Duration = Duration::from_secs(10);
-/// So is one in which no copy has moved for this long.
+/// Well before that, borrowers are suspended to make room.
+const MOVES_TIMEOUT: Duration = Duration::from_secs(2);
+/// A drain is also stuck if no copy has moved for this long.
 const COPIES_PATIENCE: Duration = Duration::from_secs(120);
 
 const COPIES_STAY: &str = "its copies of checkpoints and files have yet to be made elsewhere, which \
@@ -30,6 +32,7 @@ pub(super) struct Drain {
     pub shut_out: BTreeSet<JobId>,
     /// How many copies were last seen to be left, and since when.
     copies_left: (u64, Duration),
+    room_made_at: Duration,
 }
 
 impl State {
@@ -66,6 +69,20 @@ impl State {
         } else {
             DrainProgress::Done
         })
+    }
+
+    /// Whether the node is draining, and the planner finds no move for its threads. One that is stopping
+    /// suspends those itself.
+    pub(super) fn strands_threads(&self, node: &Node) -> bool {
+        node.member.draining
+            && !node.drain.is_stopping
+            && self.now > node.last_ordered + MOVES_TIMEOUT
+            && node.report.jobs.iter().any(|load| load.threads > 0)
+    }
+
+    /// A drain is not stuck while threads are being suspended.
+    pub(super) fn note_room_being_made(&mut self) {
+        self.nodes.values_mut().for_each(|node| node.drain.room_made_at = self.now);
     }
 
     /// The holders of each thread or volume with a copy on this node which, if it is draining, a node that stays
@@ -117,7 +134,7 @@ impl State {
             Some(format!("node {name} has been undrained"))
         } else if others().next().is_none() {
             Some("no other node can take them; start or undrain one".into())
-        } else if self.now > node.last_ordered + DRAIN_PATIENCE {
+        } else if self.now > node.last_ordered.max(node.drain.room_made_at) + DRAIN_PATIENCE {
             let free =
                 |n: &Node| n.member.spec.memory_bytes.saturating_sub(n.report.memory.used_bytes);
             Some(format!(

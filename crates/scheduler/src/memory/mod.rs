@@ -11,6 +11,7 @@
 //! - If every job waits for memory, the oldest gets it. So jobs do not deadlock.
 
 mod clocks;
+mod evacuation;
 mod hopeless;
 mod room;
 mod snapshot;
@@ -59,6 +60,7 @@ impl MemoryShares {
         let mut claimants = Claimant::all(snapshot, &self.clocks, &room);
         claimants.sort_by(Claimant::precedence);
         for claimant in &claimants {
+            evacuation::make_room(&mut room, claimant, snapshot);
             let mut bytes = 0;
             for (node, shortage) in &claimant.job.shortages {
                 let waited_s = self.clocks.unhelped_s(snapshot, *node, shortage);

@@ -211,6 +211,11 @@ impl<'a> Room<'a> {
         self.resident_bytes[&tenant].max(0) as u64
     }
 
+    /// How many of the group could still be suspended.
+    pub fn threads_of(&self, group: usize) -> u64 {
+        self.threads[group]
+    }
+
     pub fn id_of(&self, at: usize) -> NodeId {
         self.snapshot.nodes[at].id
     }
@@ -312,7 +317,7 @@ impl<'a> Room<'a> {
     }
 
     /// At least one thread, and enough to free so much if the ground allows.
-    fn suspend(&mut self, claimant: &Claimant, index: usize, ground: Ground, mut bytes: u64) {
+    pub fn suspend(&mut self, claimant: &Claimant, index: usize, ground: Ground, mut bytes: u64) {
         let group = &self.snapshot.groups[index];
         let job = &self.snapshot.jobs[&group.job];
         if ground == Ground::Weight {

@@ -54,7 +54,9 @@ pub struct Job {
     pub suspended_bytes: u64,
     /// A thread of it that is being restored has found no room. Its shortage goes from node to node.
     pub is_unhoused: bool,
-    /// The nodes that cannot run it, in order. They need be given only if it waits for memory.
+    /// Those of [`Snapshot::groups`] that are its own, on a draining node, and that no move has been found for.
+    pub stranded: Vec<usize>,
+    /// The nodes that cannot run it, in order. They need be given only if it waits for memory, or is stranded.
     pub unfit: Vec<usize>,
 }
 

@@ -35,6 +35,8 @@ pub(super) struct Claimant<'a> {
     pub waited_s: f64,
     /// It may have any thread suspended for which another node has room.
     pub may_relocate: bool,
+    /// All that its tenant has in memory would fit in the pool.
+    pub fits_alone: bool,
     snapshot: &'a Snapshot,
     clocks: &'a Clocks,
     /// Bytes for each unit of weight: that its tenant has, and that each would have if it wanted everything.
@@ -63,6 +65,7 @@ impl<'a> Claimant<'a> {
                 job,
                 waited_s: clocks.waited_s(id).unwrap_or(0.0),
                 may_relocate: false,
+                fits_alone: room.resident_bytes(job.tenant) <= snapshot.pool_bytes,
                 snapshot,
                 clocks,
                 level,
@@ -72,7 +75,12 @@ impl<'a> Claimant<'a> {
                 swap_s: 0.0,
             }
         };
-        snapshot.jobs.iter().filter(|(_, job)| job.wanted_bytes() > 0).map(claimant).collect()
+        snapshot
+            .jobs
+            .iter()
+            .filter(|(_, job)| job.wanted_bytes() > 0 || !job.stranded.is_empty())
+            .map(claimant)
+            .collect()
     }
 
     pub fn precedence(&self, other: &Self) -> Ordering {

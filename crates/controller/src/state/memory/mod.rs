@@ -149,6 +149,9 @@ impl State {
     }
 
     fn carry_out(&mut self, plan: &Plan, snapshot: &Snapshot) {
+        if snapshot.nodes.iter().any(|node| node.suspending_bytes > 0) {
+            self.note_room_being_made();
+        }
         for &(index, count) in &plan.suspend {
             let group = &snapshot.groups[index];
             let node = snapshot.nodes[group.node].id;

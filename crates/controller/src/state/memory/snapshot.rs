@@ -31,7 +31,12 @@ impl State {
         let mut unplaced = self.waiting_jobs();
         unplaced
             .retain(|(_, job)| self.jobs[job].unplaceable.is_some() && !self.is_held_on_disk(*job));
-        if !is_short && on_disk.is_empty() && unhoused.is_empty() && unplaced.is_empty()
+        let is_stranded = self.nodes.values().any(|node| self.strands_threads(node));
+        if !is_short
+            && !is_stranded
+            && on_disk.is_empty()
+            && unhoused.is_empty()
+            && unplaced.is_empty()
             || !self.ledger.have_all_reported()
             || self.now < self.gather_until
         {
@@ -68,9 +73,16 @@ impl State {
         }
         unhoused.into_iter().for_each(|job| self.job_in(&mut snapshot, job).is_unhoused = true);
         on_disk.into_iter().for_each(|job| self.add_suspended(&mut snapshot, job));
-        let Snapshot { nodes, jobs, .. } = &mut snapshot;
-        for (&id, job) in
-            jobs.iter_mut().filter(|it| it.1.shortages.len() + it.1.suspended.len() > 0)
+        let strands = Vec::from_iter(
+            snapshot.nodes.iter().map(|it| self.strands_threads(&self.nodes[&it.id])),
+        );
+        let Snapshot { nodes, jobs, groups, .. } = &mut snapshot;
+        for (index, group) in groups.iter().enumerate().filter(|(_, it)| strands[it.node]) {
+            jobs.entry(group.job).and_modify(|job| job.stranded.push(index));
+        }
+        for (&id, job) in jobs
+            .iter_mut()
+            .filter(|it| it.1.shortages.len() + it.1.suspended.len() + it.1.stranded.len() > 0)
         {
             let is_unfit = |node: &Node| {
                 !self.could_run(node, id) || node.report.unfit_for.iter().any(|(it, _)| *it == id)
