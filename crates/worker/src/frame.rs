@@ -17,6 +17,7 @@ pub struct Greeting {
     pub remote_inputs: Vec<tidewater_model::objects::RemoteInput>,
     pub runners: usize,
     pub short_slices: bool,
+    pub spares_counter: bool,
     pub timer_slack: std::time::Duration,
     pub cgroup: Option<std::path::PathBuf>,
     pub dirty_tracking: bool,

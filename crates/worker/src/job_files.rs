@@ -64,6 +64,7 @@ impl JobFiles {
         inputs: &[JobFile],
         remote: Option<&'static RemoteFiles>,
         cache: FileCache,
+        spares_counter: bool,
     ) -> io::Result<Self> {
         let mapped = Mapped::new(&spec.inputs, inputs, program, remote, cache)?;
         let mut inputs = Inputs::list(&spec.inputs, MAPPED.get_or_init(|| mapped))?;
@@ -77,8 +78,9 @@ impl JobFiles {
         let image = Image::parse(program_bytes).map_err(io::Error::other)?;
         let code_windows = code_windows(&image);
         // `execve` has the counter watched anyway.
-        let may_read_counter =
-            inputs.image.is_none() && crate::cpu::counter::may_be_read_by(&program.path)?;
+        let may_read_counter = inputs.image.is_none()
+            && !spares_counter
+            && crate::cpu::counter::may_be_read_by(&program.path)?;
         Ok(Self { program_bytes, image, code_windows, inputs, may_read_counter })
     }
 

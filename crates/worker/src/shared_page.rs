@@ -26,6 +26,8 @@ pub struct Fields {
     pub is_contended: AtomicBool,
     /// The worker is exiting because the kernel refused it a runner.
     pub lacks_runners: AtomicBool,
+    /// It knows that its program has no instruction that reads the time stamp counter.
+    pub spares_counter: AtomicBool,
     /// Counts changes of the limits. Runners that are held back sleep on it.
     pub changes: AtomicU32,
     /// Odd while the next three fields are being changed.

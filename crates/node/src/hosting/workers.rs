@@ -74,6 +74,11 @@ impl Session {
         let tenant = self.hosted(job).job.tenant;
         let mut own = self.jobs.values().filter(|hosted| hosted.job.tenant == tenant);
         let backlogs = own.find_map(|it| Some(it.worker.as_ref()?.sender.backlogs().clone()));
+        // A worker's word is taken only for tasks of its own array.
+        let array = self.jobs[&job].job.reference().job;
+        let mut tasks = self.jobs.values().filter(|hosted| hosted.job.reference().job == array);
+        let spares_counter =
+            tasks.any(|it| it.worker.as_ref().is_some_and(|it| it.process.spares_counter()));
         let cgroup = self.node.tenants.workers_entrance(tenant);
         let node = self.node.clone();
         let hosted = self.hosted(job);
@@ -88,6 +93,7 @@ impl Session {
             runners,
             timer_slack,
             short_slices,
+            spares_counter,
             cgroup,
             backlogs: backlogs.unwrap_or_default(),
         })?;

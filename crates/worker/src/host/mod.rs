@@ -55,6 +55,8 @@ pub struct Setup<'a> {
     pub runners: usize,
     /// Whether its kernel threads start with [`Slice::Short`].
     pub short_slices: bool,
+    /// Another worker has found [that](Worker::spares_counter), so this one need not decode the program.
+    pub spares_counter: bool,
     /// How late its timers may fire, so that one wake-up serves many. With any, mail also leaves once a tick.
     pub timer_slack: Duration,
     /// The list of threads of a cgroup, which it enters as it starts.
@@ -164,6 +166,7 @@ impl Worker {
             runners: setup.runners.max(1),
             timer_slack: setup.timer_slack,
             short_slices: setup.short_slices,
+            spares_counter: setup.spares_counter,
             cgroup: setup.cgroup,
             dirty_tracking,
             has_userfault,
@@ -203,6 +206,11 @@ impl Worker {
     pub fn pass_link(&self, socket: impl AsFd, memory: Option<&LinkMemory>) -> io::Result<()> {
         let parts = [socket.as_fd()].into_iter().chain(memory.map(AsFd::as_fd));
         descriptors::send(&self.link_hatch, &Vec::from_iter(parts))
+    }
+
+    /// Whether it says that its program never reads the time stamp counter.
+    pub fn spares_counter(&self) -> bool {
+        self.page.spares_counter.load(Relaxed)
     }
 
     /// Whether it says that it died for want of kernel threads, before it ran anything.

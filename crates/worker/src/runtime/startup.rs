@@ -70,7 +70,15 @@ fn start() -> Result<Infallible> {
     let remote = sent.next().zip(sent.next()).map(|(slots, node)| {
         &*Box::leak(Box::new(RemoteFiles::new(greeting.remote_inputs, slots.into(), node.into())))
     });
-    let files = JobFiles::open(&greeting.program, &greeting.job, &greeting.inputs, remote, cache)?;
+    let files = JobFiles::open(
+        &greeting.program,
+        &greeting.job,
+        &greeting.inputs,
+        remote,
+        cache,
+        greeting.spares_counter,
+    )?;
+    page.spares_counter.store(!files.may_read_counter, Relaxed);
     let world = &*Box::leak(Box::new(World {
         program: Program { job: greeting.job, files, page, templates: Default::default() },
         tracker,

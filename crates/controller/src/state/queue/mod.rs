@@ -5,7 +5,7 @@
 
 mod snapshot;
 
-use super::State;
+use super::{Scope, State};
 use crate::clock;
 use crate::records::Start;
 use std::collections::{BTreeMap, BTreeSet};
@@ -182,7 +182,9 @@ impl State {
                  suspended, or a node is added".into()
             }
             (Some(Wait::Behind(other)), _) => {
-                format!("it waits behind job {other}, for which quota and memory are being kept")
+                let is_own = self.can_see(Scope::Tenant(job.submission.job.tenant), *other);
+                let other = if is_own { format!("job {other}") } else { "another tenant's job".into() };
+                format!("it waits behind {other}, for which quota and memory are being kept")
             }
             (None, Some((_, why, _))) => why.clone(),
             (None, None) => format!("it waits for its turn among tenant {name}'s queued jobs"),

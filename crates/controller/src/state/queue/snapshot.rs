@@ -14,7 +14,9 @@ const DEPTH: usize = 100;
 const REPORTED_AFTER: Duration = Duration::from_secs(1);
 /// A task that computes for less spends most of its life being started and ended.
 const SHORT_TASK: Duration = Duration::from_millis(50);
-/// What such a task, or an idle one, counts for. It bounds how many run at once.
+/// What such a task counts for. Each placement surveys all running jobs, so more at once would be slower.
+const SHORT_TASK_CPUS: f64 = 1.0 / 8.0;
+/// What an idle one counts for. It bounds how many run at once.
 const LEAST_CPUS: f64 = 1.0 / 16.0;
 
 impl State {
@@ -101,7 +103,7 @@ fn expected_bytes(array: &JobState, tenant: &Tenant) -> u64 {
 fn expected_cpus(array: &JobState) -> f64 {
     let is_short =
         array.tasks.as_ref().and_then(|it| it.recent_cpu).is_some_and(|it| it < SHORT_TASK);
-    array.submission.job.spec.ranks as f64 * if is_short { LEAST_CPUS } else { 1.0 }
+    array.submission.job.spec.ranks as f64 * if is_short { SHORT_TASK_CPUS } else { 1.0 }
 }
 
 fn wanted_cpus(array: &JobState, task: &JobState, load: Load) -> f64 {

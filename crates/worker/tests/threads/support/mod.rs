@@ -96,6 +96,7 @@ impl Plan {
                 runners: self.runners,
                 timer_slack: self.timer_slack,
                 short_slices: true,
+                spares_counter: false,
                 cgroup: None,
                 backlogs: Default::default(),
             };
