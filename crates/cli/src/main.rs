@@ -168,6 +168,10 @@ Example:
 }
 
 fn main() -> ExitCode {
+    // Every task starts a worker, which need not build the parser of all the other commands.
+    if std::env::args_os().take(2).eq(["/proc/self/exe", "worker"]) {
+        tidewater_worker::main();
+    }
     let command =
         match Command::try_parse_from(compile::as_subcommand(std::env::args_os().collect())) {
             Ok(command) => command,

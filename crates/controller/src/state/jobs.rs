@@ -190,7 +190,7 @@ impl State {
         self.ledger.remove_job(id);
         self.note_room(self.jobs[&id].submission.job.tenant);
         self.planner.tell(move |planner| planner.remove_job(id));
-        self.plan_soon();
+        self.plan_soon_for(id);
     }
 
     pub(super) fn record_end(&mut self, id: JobId, outcome: Outcome) {

@@ -125,7 +125,7 @@ impl State {
                 let shares = self.planner.present().place_ranks(self.now, job, ranks)?;
                 let nodes = shares.into_iter().flat_map(|(node, n)| (0..n).map(move |_| node));
                 nodes.zip(0..).for_each(|(node, rank)| self.give(key(ThreadId(rank)), node));
-                self.plan_soon();
+                self.plan_soon_for(job);
             } else if let Some(parent) = parent.filter(|_| unborn) {
                 let node = self.planner.present().place_spawn(self.now, job, parent.node)?;
                 self.give(first, node);

@@ -38,6 +38,14 @@ impl State {
             || self.jobs.get(&id).is_some_and(|it| it.tasks.is_some() && it.history.end.is_none())
     }
 
+    /// The job has come or gone. A short task is over before any plan could act on that.
+    pub(super) fn plan_soon_for(&mut self, id: JobId) {
+        let tasks = self.reference(id).and_then(|it| self.jobs[&it.job].tasks.as_ref());
+        if !tasks.is_some_and(|tasks| tasks.are_short()) {
+            self.plan_soon();
+        }
+    }
+
     /// How users name a job that nodes know by this id.
     pub fn reference(&self, id: JobId) -> Option<JobRef> {
         self.jobs.get(&id).map(|job| job.submission.job.reference())

@@ -17,6 +17,9 @@ const PAGE_TASKS: u64 = 32;
 /// Only so many failed tasks of an array keep their reasons. The rest keep their statuses.
 const MOST_REASONS: u64 = 1000;
 
+/// A task that computes for less spends most of its life being started and ended.
+const SHORT_TASK: Duration = Duration::from_millis(50);
+
 pub type Page = Vec<(u32, TaskEnd)>;
 
 pub struct Tasks {
@@ -27,7 +30,7 @@ pub struct Tasks {
     /// The serial of the last start.
     pub last_serial: u64,
     /// A moving average of the CPU time of those that have ended.
-    pub recent_cpu: Option<Duration>,
+    recent_cpu: Option<Duration>,
     /// No task before this position is queued.
     next: u64,
     succeeded: u64,
@@ -74,6 +77,10 @@ impl Tasks {
     pub fn startable(&self) -> u64 {
         let TaskCounts { queued, running, .. } = self.counts(false);
         self.array.most_running.map_or(queued, |most| queued.min(u64::from(most) - running))
+    }
+
+    pub fn are_short(&self) -> bool {
+        self.recent_cpu.is_some_and(|cpu| cpu < SHORT_TASK)
     }
 
     pub fn reached_limit(&self) -> Option<u32> {

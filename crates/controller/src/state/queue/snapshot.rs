@@ -12,9 +12,7 @@ use tidewater_scheduler::queue::{Snapshot, Tenant, Waiter};
 const DEPTH: usize = 100;
 /// Until a task has run for this long, no report says what it wants.
 const REPORTED_AFTER: Duration = Duration::from_secs(1);
-/// A task that computes for less spends most of its life being started and ended.
-const SHORT_TASK: Duration = Duration::from_millis(50);
-/// What such a task counts for. Each placement surveys all running jobs, so more at once would be slower.
+/// What a short task counts for. Each placement surveys all running jobs, so more at once would be slower.
 const SHORT_TASK_CPUS: f64 = 1.0 / 8.0;
 /// What an idle one counts for. It bounds how many run at once.
 const LEAST_CPUS: f64 = 1.0 / 16.0;
@@ -101,8 +99,7 @@ fn expected_bytes(array: &JobState, tenant: &Tenant) -> u64 {
 }
 
 fn expected_cpus(array: &JobState) -> f64 {
-    let is_short =
-        array.tasks.as_ref().and_then(|it| it.recent_cpu).is_some_and(|it| it < SHORT_TASK);
+    let is_short = array.tasks.as_ref().is_some_and(|tasks| tasks.are_short());
     array.submission.job.spec.ranks as f64 * if is_short { SHORT_TASK_CPUS } else { 1.0 }
 }
 
