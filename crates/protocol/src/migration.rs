@@ -126,7 +126,7 @@ impl Source {
                 None => (Phase::IntentRecorded, Step::AwaitIntent),
             },
             // One that is likely to stall waits now, before there is much for it to undo.
-            Phase::Precopied => match self.turn_if(self.precopy.hot_bytes() > LONG_PAUSE_BYTES) {
+            Phase::Precopied => match self.turn_if(self.precopy.hot().bytes() > LONG_PAUSE_BYTES) {
                 Some(wait) => return wait,
                 None => (Phase::Scanned, Step::Scan),
             },
@@ -178,6 +178,11 @@ impl Source {
     pub fn cut_short(&mut self) {
         (self.limits.in_pause_bytes, self.has_had_turn) = (0, true);
         self.precopy.stop();
+    }
+
+    /// See [`Precopy::hot`].
+    pub fn hot(&self) -> &PageSet {
+        self.precopy.hot()
     }
 
     pub fn on_scan(&mut self, present: PageSet, written: PageSet) {

@@ -5,6 +5,9 @@
 //! ends as soon as it stops paying, so it is bounded whatever the thread does, and the thread is
 //! never slowed down to make it converge.
 //!
+//! Such a page is *hot*. It is not protected again until the next pass, since each time would cost the
+//! thread a fault and show nothing new.
+//!
 //! A copied page is known to be wasted only once it is written again, which for a thread that sweeps
 //! its heap may be long after. So a slice also counts as *gambled* if the thread meanwhile wrote
 //! half as many pages that it had not written before.
@@ -13,6 +16,7 @@
 //! than its size is copied ahead, and the whole costs at most twice that. Only a large thread, which
 //! cannot rewrite itself in a moment, may have a sixth more.
 
+use std::mem::take;
 use std::ops::RangeInclusive;
 use tidewater_model::{PAGE_BYTES, PageSet};
 
@@ -29,6 +33,10 @@ pub struct Precopy {
     delivered: PageSet,
     /// Pages written during this pass.
     hot: PageSet,
+    /// Pages that a scan has left unprotected, so the next finds them written whatever the thread does.
+    unprotected: PageSet,
+    /// The driver is making that next scan.
+    is_protecting: bool,
     /// What was missing when this pass began.
     pass_bytes: Option<u64>,
     copied: PageSet,
@@ -51,6 +59,8 @@ impl Precopy {
         Self {
             delivered,
             hot,
+            unprotected: PageSet::default(),
+            is_protecting: false,
             pass_bytes,
             copied,
             spent_bytes,
@@ -68,9 +78,17 @@ impl Precopy {
         self.streams = streams as u64;
     }
 
-    /// Takes a scan, and gives the pages to copy now. `None`: stop the thread.
+    /// The first scan left these written pages unprotected, as is best if there is no need to pre-copy.
+    pub fn note_unprotected(&mut self, pages: PageSet) {
+        self.delivered.remove(&pages);
+        self.unprotected = pages;
+    }
+
+    /// Takes a scan, and gives the pages to copy before the next, if any. `None`: stop the thread.
     pub fn next(&mut self, present: &PageSet, written: &PageSet) -> Option<PageSet> {
         let missing = self.missing(present, written);
+        let stale = take(&mut self.is_protecting).then(|| take(&mut self.unprotected));
+        let written = &written.difference(&stale.unwrap_or_default());
         if 2 * written.difference(&self.hot).bytes() >= self.last_slice_bytes {
             self.gambled_bytes += self.last_slice_bytes;
         }
@@ -79,13 +97,16 @@ impl Precopy {
         }
         self.hot = self.hot.union(written);
         let pass_bytes = *self.pass_bytes.get_or_insert(missing.bytes());
-        let mut cold = missing.difference(&self.hot);
+        let cold = missing.difference(&self.hot);
         if cold.is_empty() {
             if missing.bytes() > pass_bytes / 2 {
                 return None;
             }
-            (self.hot, self.pass_bytes) = (PageSet::default(), Some(missing.bytes()));
-            cold = missing;
+            (self.unprotected, self.pass_bytes) = (take(&mut self.hot), Some(missing.bytes()));
+        }
+        if !self.unprotected.is_empty() {
+            (self.is_protecting, self.last_slice_bytes) = (true, 0);
+            return Some(PageSet::default());
         }
         let slice = cold.chunks(self.slice_bytes(present.bytes())?).next()?;
         self.spent_bytes += slice.bytes();
@@ -118,9 +139,9 @@ impl Precopy {
         self.largest_bytes
     }
 
-    /// What has been written during this pass, and so is left for later.
-    pub fn hot_bytes(&self) -> u64 {
-        self.hot.bytes()
+    /// What has been written during this pass, and so is left for later. The next scan need not protect it.
+    pub fn hot(&self) -> &PageSet {
+        &self.hot
     }
 
     /// Whether so much has been copied that a wait, in which the thread could undo it, costs too much.
@@ -177,6 +198,28 @@ mod tests {
     fn a_mostly_cold_thread_pauses_only_for_its_hot_pages() {
         let (total, pause) = copy(4 << 20, 100.0);
         assert!(pause <= 4 << 20 && total <= SIZE + (16 << 20), "{total} {pause}");
+    }
+
+    /// Copies a thread that rewrites the first of `hot_bytes` during its first forty slices, and the second
+    /// from then on. Scans spare what is hot. Gives the bytes that faulted, and those left for the pause.
+    fn copy_sparing(hot_bytes: [u64; 2]) -> (u64, u64) {
+        let first = |bytes| PageSet::from_iter(std::iter::once(0..bytes));
+        let mut precopy = Precopy::new(PageSet::default(), 1 << 20);
+        let (mut marked, mut faulted, mut slices) = (PageSet::default(), 0, 0);
+        let mut written = marked.clone();
+        while precopy.next(&first(SIZE), &written).is_some() {
+            let writes = first(hot_bytes[usize::from(slices >= 40)]);
+            (faulted, slices) = (faulted + writes.difference(&marked).bytes(), slices + 1);
+            written = marked.union(&writes);
+            marked = written.intersection(precopy.hot());
+        }
+        (faulted, precopy.missing(&first(SIZE), &marked).bytes())
+    }
+
+    #[test]
+    fn a_hot_page_faults_no_more_as_slices_go_by_and_is_copied_ahead_if_it_cools() {
+        assert_eq!(copy_sparing([32 << 20; 2]).1, 32 << 20);
+        assert_eq!(copy_sparing([32 << 20, 0]), (64 << 20, 0));
     }
 
     #[test]

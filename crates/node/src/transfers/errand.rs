@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::{Mutex, RwLock};
 use std::sync::Arc;
-use tidewater_model::{Extent, LARGE_MEMORY_BYTES, PageSet, TenantId, ThreadKey};
+use tidewater_model::{EXTENT_SPACE, Extent, LARGE_MEMORY_BYTES, PageSet, TenantId, ThreadKey};
 use tidewater_protocol::wire::worker::{Capture, Command, Purpose};
 use tidewater_worker::host::{Memory, Scan};
 use tokio::sync::oneshot;
@@ -245,10 +245,21 @@ impl Errand {
         })
     }
 
+    pub async fn scan(&self) -> Result<Scan, CalledOff> {
+        self.scan_sparing(&PageSet::default()).await
+    }
+
+    /// Protects no page, so it costs the thread no fault, and the next scan shows the same writes.
+    pub async fn peek(&self) -> Result<Scan, CalledOff> {
+        self.scan_sparing(&PageSet::from_iter([EXTENT_SPACE])).await
+    }
+
+    /// See [`Memory::scan_sparing`].
+    ///
     /// A worker can make the kernel list pages that take no memory. They would take room on disks and
     /// on other nodes, so one that shows more than its thread was granted is killed.
-    pub async fn scan(&self) -> Result<Scan, CalledOff> {
-        let scan = self.scan_unchecked()?;
+    pub async fn scan_sparing(&self, spared: &PageSet) -> Result<Scan, CalledOff> {
+        let scan = self.scan_unchecked(spared)?;
         let bytes = scan.present.bytes();
         let is_believed = scan.has_zeros
             || is_within_charge(bytes, self.granted_bytes)
@@ -256,9 +267,9 @@ impl Errand {
         if is_believed { Ok(scan) } else { Err(CalledOff) }
     }
 
-    fn scan_unchecked(&self) -> Result<Scan, CalledOff> {
+    fn scan_unchecked(&self, spared: &PageSet) -> Result<Scan, CalledOff> {
         self.access(|tracker, memory| {
-            let scan = memory.scan(&tracker.extents);
+            let scan = memory.scan_sparing(&tracker.extents, spared);
             // A scan that failed may have cleared marks that it never reported.
             let everything = || tracker.extents.iter().map(|extent| extent.range()).collect();
             let written = scan.as_ref().map_or_else(|_| everything(), |scan| scan.written.clone());

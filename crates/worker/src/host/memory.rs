@@ -31,7 +31,7 @@ static SMALL_PAGES_UNTIL: Mutex<Duration> = Mutex::new(Duration::ZERO);
 pub struct Scan {
     /// The private pages that may hold anything but zeros.
     pub present: PageSet,
-    /// Those of them that were written since the last scan.
+    /// Those of them that were written since the last scan that did not spare them.
     pub written: PageSet,
     /// The kernel is too old to leave out pages that have only been read.
     pub has_zeros: bool,
@@ -72,11 +72,25 @@ impl Memory {
     /// Lists the pages in `extents`, and starts counting writes afresh. Without dirty tracking,
     /// all that are present count as written.
     pub fn scan(&self, extents: &[Extent]) -> io::Result<Scan> {
+        self.scan_sparing(extents, &PageSet::default())
+    }
+
+    /// The same, but written pages among `spared` may go on counting as written. That saves the thread a
+    /// fault on each.
+    pub fn scan_sparing(&self, extents: &[Extent], spared: &PageSet) -> io::Result<Scan> {
+        /// A shorter run is not worth the two more system calls.
+        const LEAST_SPARED_BYTES: usize = 16 * PAGE;
         let Handles { pagemap, tracker, .. } = self.handles()?;
-        let writes = if tracker.is_some() { Writes::Take } else { Writes::Assume };
+        let range = |it: &Extent| in_extent_space(it.base..it.base.saturating_add(it.len));
+        let all: PageSet = extents.iter().map(range).collect::<io::Result<_>>()?;
+        let spared = spared.runs().iter().filter(|run| run_bytes(run) >= LEAST_SPARED_BYTES);
+        let spared = all.intersection(&spared.cloned().collect());
+        let parts = [(all.difference(&spared), Writes::Take), (spared, Writes::Peek)];
         let (mut present, mut written, mut has_zeros) = (Vec::new(), Vec::new(), false);
-        for extent in extents {
-            let range = in_extent_space(extent.base..extent.base.saturating_add(extent.len))?;
+        for (range, writes) in
+            parts.iter().flat_map(|(set, writes)| set.runs().iter().map(|it| (it.clone(), *writes)))
+        {
+            let writes = if tracker.is_some() { writes } else { Writes::Assume };
             let mut found = |run: Range<u64>, was_written| {
                 written.extend(Some(run.clone()).filter(|_| was_written));
                 present.push(run);

@@ -10,6 +10,7 @@ use tidewater_model::PAGE_BYTES;
 pub const PAGEMAP_SCAN: u64 = 0xc060_6610;
 const PROTECT_MATCHING: u64 = 1;
 
+const TRACKED: u64 = 1;
 const WRITTEN: u64 = 1 << 1;
 const FILE: u64 = 1 << 2;
 const PRESENT: u64 = 1 << 3;
@@ -43,10 +44,11 @@ struct Request {
 pub enum Writes {
     /// They are not tracked, so every page counts as written.
     Assume,
+    /// Reports those since the last `Take`.
     Peek,
     /// The same, in anonymous memory, leaving out what huge pages map.
     PeekAtSmall,
-    /// Reports those since the last scan of this kind.
+    /// Reports them too, and protects the pages, so that the next write to each costs a fault.
     Take,
 }
 
@@ -62,11 +64,11 @@ impl Pagemap {
         writes: Writes,
         mut found: impl FnMut(Range<u64>, bool),
     ) -> io::Result<()> {
-        // Taking skips unregistered mappings, and so files, without looking at each page.
-        let excluded = match writes {
-            Writes::Take => ZERO_PAGE,
-            Writes::PeekAtSmall => ZERO_PAGE | HUGE,
-            Writes::Assume | Writes::Peek => ZERO_PAGE | FILE,
+        // Tracking skips unregistered mappings, and so files, without looking at each page.
+        let (required, excluded) = match writes {
+            Writes::Take | Writes::Peek => (TRACKED, ZERO_PAGE),
+            Writes::PeekAtSmall => (0, ZERO_PAGE | HUGE),
+            Writes::Assume => (0, ZERO_PAGE | FILE),
         };
         let mut regions = [[0u64; 3]; 512];
         let mut start = range.start;
@@ -79,7 +81,7 @@ impl Pagemap {
                 regions: regions.as_mut_ptr() as u64,
                 regions_len: regions.len() as u64,
                 inverted: excluded,
-                all_of: excluded,
+                all_of: required | excluded,
                 any_of: PRESENT | SWAPPED,
                 returned: WRITTEN,
                 ..Request::default()

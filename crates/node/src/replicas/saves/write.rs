@@ -184,7 +184,7 @@ impl Crew {
     }
 
     async fn capture(&mut self, errand: &Errand, save: Save) -> Result<(), Halt> {
-        let mut scan = errand.scan().await?;
+        let mut scan = errand.peek().await?;
         let held = if save.base.is_some() {
             scan.present.difference(&errand.unsaved()?)
         } else {
@@ -197,11 +197,10 @@ impl Crew {
             buffer.grow_to(errand, unsaved_bytes).await?;
         }
         let mut precopy = Precopy::new(held, ENOUGH_BYTES.max(buffer.bytes()));
-        // What the first scan found written is already left out of `held`, and is not hot for that.
-        scan.written = PageSet::default();
+        precopy.note_unprotected(std::mem::take(&mut scan.written));
         while let Some(slice) = precopy.next(&scan.present, &scan.written) {
             self.stream(errand, &slice).await?;
-            scan = errand.scan().await?;
+            scan = errand.scan_sparing(precopy.hot()).await?;
         }
         buffer.grow_to(errand, precopy.missing(&scan.present, &PageSet::default()).bytes()).await?;
 

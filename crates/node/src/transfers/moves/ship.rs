@@ -100,7 +100,7 @@ impl Lane<'_> {
             transfer.consider_parking().await;
             match transfer.source.step() {
                 Step::Scan => {
-                    let scan = errand.scan().await?;
+                    let scan = errand.scan_sparing(transfer.source.hot()).await?;
                     transfer.source.on_scan(scan.present, scan.written);
                 }
                 Step::Precopy(pages) => {
