@@ -9,8 +9,9 @@
 //! The node reads nothing back but two counts and the door. A worker that lies about those garbles
 //! or delays only its own mail.
 
-use crate::kernel::{futex_wait, futex_wake};
+use rustix::event::{EventfdFlags, eventfd};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::*};
+use std::{io, os::fd::OwnedFd};
 
 const WORDS: usize = 16 << 10;
 
@@ -47,6 +48,11 @@ pub struct Putter {
 }
 
 impl Chute {
+    /// What a knock rings. The sandbox does not let a worker make it block.
+    pub fn new_doorbell() -> io::Result<OwnedFd> {
+        Ok(eventfd(0, EventfdFlags::NONBLOCK | EventfdFlags::CLOEXEC)?)
+    }
+
     fn door_is(&self, door: Door) -> bool {
         self.door.load(SeqCst) == door as u32
     }
@@ -73,16 +79,15 @@ impl Chute {
     }
 
     /// Wakes the first runner if it sleeps. Returns whether it will look.
-    pub fn knock(&self) -> bool {
+    pub fn knock(&self, doorbell: &OwnedFd) -> bool {
         if self.change_door(Door::Asleep, Door::Watched) {
-            futex_wake(&self.door);
+            let _ = rustix::io::write(doorbell, &1u64.to_ne_bytes());
         }
         !self.door_is(Door::Shut)
     }
 
-    /// Sleeps until a knock or a signal.
-    pub fn sleep(&self) {
-        futex_wait(&self.door, Door::Asleep as u32, None);
+    pub fn is_asleep(&self) -> bool {
+        self.door_is(Door::Asleep)
     }
 
     /// Puts a message in, if the chute is in use, has room, and would not overtake the socket.

@@ -9,7 +9,7 @@ use crate::shared_page::SharedPage;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::io::Errno;
-use std::os::{fd::AsFd, fd::AsRawFd, unix::net::UnixStream};
+use std::os::{fd::AsFd, fd::AsRawFd, fd::OwnedFd, unix::net::UnixStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{io, io::Write, mem};
@@ -29,14 +29,14 @@ const CARGO_BYTES: usize = 64 << 10;
 pub(super) fn open(
     socket: UnixStream,
     greeting: &Greeting,
-    page: Arc<SharedPage>,
+    (page, doorbell): (Arc<SharedPage>, OwnedFd),
     backlogs: Backlogs,
 ) -> io::Result<(Sender, Receiver)> {
     socket.set_nonblocking(true)?;
     rustix::net::sockopt::set_socket_send_buffer_size(&socket, KEEP_BYTES)?;
     let (bell, rung) = mpsc::channel(1);
     let queue = Queue { pending: Mutex::default(), backlog_bytes: AtomicUsize::new(0), backlogs };
-    let sender = Sender { queue: Arc::new(queue), bell, page };
+    let sender = Sender { queue: Arc::new(queue), bell, page, doorbell: doorbell.into() };
     let mut frames = Vec::new();
     frame::append(&mut frames, greeting);
     sender.announce(frames.len());
@@ -58,6 +58,7 @@ pub struct Sender {
     queue: Arc<Queue>,
     bell: mpsc::Sender<()>,
     page: Arc<SharedPage>,
+    doorbell: Arc<OwnedFd>,
 }
 
 /// The sum of several workers' backlogs.
@@ -113,7 +114,7 @@ impl Sender {
             && chute.put(&mut pending.putter, &pending.frames[start + HEADER_BYTES..])
         {
             pending.frames.truncate(start);
-            if chute.knock() {
+            if chute.knock(&self.doorbell) {
                 return;
             }
             // The door was shut meanwhile. Any frame makes the control thread look.

@@ -21,6 +21,7 @@ pub use link_memory::LinkMemory;
 pub use memory::{Memory, Scan};
 pub use remote_inputs::{RangeChecksums, RemoteSetup};
 
+use crate::chute::Chute;
 use crate::frame::Greeting;
 use crate::kernel::slice::{
     Slice, allowed_cores, set_cores, set_favoured, set_idle_class, set_slice,
@@ -142,7 +143,9 @@ impl Worker {
         link_hatch.shutdown(std::net::Shutdown::Read)?;
         let has_userfault = crate::probe().userfault;
         let file_cache = CacheMemory::create(&setup, has_userfault)?;
-        let mut sent = vec![page_file.as_fd(), their_link_hatch.as_fd(), file_cache.as_fd()];
+        let doorbell = Chute::new_doorbell()?;
+        let mut sent =
+            vec![page_file.as_fd(), their_link_hatch.as_fd(), doorbell.as_fd(), file_cache.as_fd()];
         sent.extend(setup.remote.iter().flat_map(|it| [it.slots.as_fd(), it.socket.as_fd()]));
         descriptors::send(&hatch, &sent)?;
         let mut child = Command::new(&setup.exe)
@@ -171,7 +174,8 @@ impl Worker {
             dirty_tracking,
             has_userfault,
         };
-        let (sender, receiver) = channel::open(channel, &greeting, page.clone(), setup.backlogs)?;
+        let (sender, receiver) =
+            channel::open(channel, &greeting, (page.clone(), doorbell), setup.backlogs)?;
         let child = Arc::new(child);
         let memory = Memory::new(pid, Arc::downgrade(&child), hatch);
         Ok((

@@ -1,4 +1,5 @@
-//! The control thread: hears the node, keeps the timers, and writes what runners leave for it.
+//! The control thread: hears the node, writes what runners leave for it, and serves the links and the
+//! timers while the first runner cannot.
 //!
 //! It runs no thread's code and waits for no thread, so the worker answers while it is throttled or
 //! has no lease.
@@ -44,11 +45,7 @@ impl Control {
             let is_reclaiming = self.world.reclaimer.step(&self.world.uplink);
             let flushed = self.world.uplink.flush();
             let readable = self.sleep(flushed, is_reclaiming);
-            for id in self.world.timers.take_due(lease_clock()) {
-                if let Some(slot) = self.courier.find(id) {
-                    self.courier.post(slot, Input::Timer);
-                }
-            }
+            self.courier.serve_timers();
             let remote = self.world.program.files.inputs.remote_files();
             for id in remote.into_iter().flat_map(|remote| remote.take_woken()) {
                 if let Some(slot) = self.courier.find(id) {
@@ -71,20 +68,22 @@ impl Control {
         let mut watched = [
             PollFd::new(&uplink.socket, wanted),
             PollFd::new(&uplink.bell, PollFlags::IN),
-            PollFd::new(&self.world.links.epoll, of_links),
+            PollFd::new(&self.world.poller.timers, PollFlags::IN),
+            PollFd::new(&self.world.poller.links, of_links),
         ];
-        let timeout = self.world.timers.watch().map(|at| at.saturating_sub(lease_clock()));
-        let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
-        let timeout = if has_work { Some(Timespec::default()) } else { timeout };
-        match poll(&mut watched[..if of_links.is_empty() { 2 } else { 3 }], timeout.as_ref()) {
+        let timeout = has_work.then(Timespec::default);
+        match poll(&mut watched[..if of_links.is_empty() { 3 } else { 4 }], timeout.as_ref()) {
             Ok(_) | Err(Errno::INTR) => {}
             Err(error) => panic!("the control thread cannot wait: {error}"),
         }
         if !watched[1].revents().is_empty() {
             uplink.answer_bell();
         }
-        let may_have_mail = watched[1..].iter().any(|it| !it.revents().is_empty());
-        if !of_links.is_empty() && may_have_mail && self.courier.poll_links() {
+        let may_have_mail = [&watched[1], &watched[3]].iter().any(|it| !it.revents().is_empty());
+        if !of_links.is_empty()
+            && may_have_mail
+            && self.courier.poll_links(&self.world.poller.links)
+        {
             self.courier.serve_links();
         }
         !watched[0].revents().difference(PollFlags::OUT).is_empty()

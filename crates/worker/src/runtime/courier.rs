@@ -10,6 +10,7 @@ use super::slot::{Input, Occupant, Seat, Slot};
 use crate::kernel::{lease_clock, trim_heap};
 use parking_lot::MutexGuard;
 use std::mem;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use tidewater_model::ThreadId;
@@ -99,9 +100,9 @@ impl Courier {
     }
 
     /// Whether any link needs attention.
-    pub fn poll_links(&mut self) -> bool {
+    pub fn poll_links(&mut self, set: &OwnedFd) -> bool {
         if self.ready_links.is_empty() {
-            self.world.links.poll(&mut self.ready_links);
+            self.world.links.poll(set, &mut self.ready_links);
         }
         !self.ready_links.is_empty()
     }
@@ -111,6 +112,15 @@ impl Courier {
         let World { links, uplink, .. } = self.world;
         while let Some(ready) = self.ready_links.pop() {
             links.serve(&ready, uplink, |packet| self.deliver_one(packet));
+        }
+    }
+
+    pub fn serve_timers(&mut self) {
+        self.fx.now = lease_clock();
+        for id in self.world.timers.take_due(self.fx.now) {
+            if let Some(slot) = self.find(id) {
+                self.post(slot, Input::Timer);
+            }
         }
     }
 
@@ -247,10 +257,8 @@ impl Courier {
         // One that is too early is left, since it costs less than moving it after every message.
         let stale = matches!(seat.occupant, Occupant::Nobody) && seat.timer.is_some();
         let sooner = wanted.is_some_and(|wanted| seat.timer.is_none_or(|set| wanted < set));
-        if (stale || sooner)
-            && self.world.timers.replace(id, mem::replace(&mut seat.timer, wanted), wanted)
-        {
-            self.world.uplink.ring_control();
+        if stale || sooner {
+            self.world.timers.replace(id, mem::replace(&mut seat.timer, wanted), wanted);
         }
     }
 

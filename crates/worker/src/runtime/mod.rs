@@ -14,6 +14,7 @@ mod export;
 mod inline;
 mod mail_room;
 mod pacer;
+mod poller;
 mod porter;
 mod reclaim;
 mod run_queue;
@@ -55,6 +56,7 @@ struct World {
     queue: run_queue::RunQueue,
     mail_room: mail_room::MailRoom,
     pacer: pacer::Pacer,
+    poller: &'static poller::Poller,
     reclaimer: reclaim::Reclaimer,
     timers: timers::Timers,
     uplink: uplink::Uplink,

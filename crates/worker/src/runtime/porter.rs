@@ -1,4 +1,5 @@
-//! How the first runner waits: at the chute, so that mail from the node need wake nobody else.
+//! How the first runner waits: at the chute and in the [poller](super::poller), so that mail and timers need
+//! wake nobody else.
 //!
 //! It spins before it sleeps in two cases: while mail goes quickly back and forth, and between the
 //! short steps of a thread that is due a whole CPU. That is the tenant's own CPU time, like all of the
@@ -41,23 +42,25 @@ pub struct Porter {
 }
 
 impl Porter {
-    /// Waits for mail or to be called for, and says so, or until a signal.
-    pub fn rest(&mut self, world: &World, courier: &mut Courier) -> bool {
+    /// Waits for mail, a timer or a signal, or to be called for. It leaves the courier the links that are ready.
+    pub fn rest(&mut self, world: &World, courier: &mut Courier) {
         let chute = &world.page.chute;
-        let mut is_wanted =
-            || !chute.is_empty() || world.queue.is_called_for(PORTER) || courier.poll_links();
+        let is_wanted = |courier: &mut Courier| {
+            !chute.is_empty()
+                || world.queue.is_called_for(PORTER)
+                || courier.poll_links(&world.poller.all)
+        };
         chute.set_door(Door::Watched);
-        if !self.spin(world, &mut is_wanted) {
+        if !self.spin(world, || is_wanted(courier)) {
             chute.set_door(Door::Asleep);
-            if !is_wanted() {
+            if !is_wanted(courier) {
                 world.see_that_links_are_watched();
-                chute.sleep();
+                world.poller.sleep(chute);
+                courier.poll_links(&world.poller.all);
             }
             chute.set_door(Door::Watched);
         }
-        let wanted = is_wanted();
-        self.woke_at = if wanted { lease_clock() } else { Duration::ZERO };
-        wanted
+        self.woke_at = if is_wanted(courier) { lease_clock() } else { Duration::ZERO };
     }
 
     fn spin(&mut self, world: &World, mut is_wanted: impl FnMut() -> bool) -> bool {

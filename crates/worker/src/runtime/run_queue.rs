@@ -6,6 +6,7 @@
 //! Slices are longer while all the threads only compute, since each switch empties the core's caches.
 
 use super::pacer::TICK;
+use super::poller::Poller;
 use super::porter::PORTER;
 use super::slot::Slot;
 use crate::cpu::INTERRUPT_SIGNAL;
@@ -44,6 +45,7 @@ pub struct RunQueue {
     runners: Vec<Handle>,
     pid: i32,
     page: &'static SharedPage,
+    poller: &'static Poller,
 }
 
 /// A thread is in at most one line, once.
@@ -127,9 +129,9 @@ impl Lines {
 }
 
 impl RunQueue {
-    pub fn new(runners: usize, page: &'static SharedPage) -> Self {
+    pub fn new(runners: usize, page: &'static SharedPage, poller: &'static Poller) -> Self {
         let runners = (0..runners).map(|_| Handle::default()).collect();
-        Self { lines: Mutex::default(), runners, pid: std::process::id() as i32, page }
+        Self { lines: Mutex::default(), runners, pid: std::process::id() as i32, page, poller }
     }
 
     /// Called on each runner, before any thread arrives.
@@ -171,10 +173,24 @@ impl RunQueue {
         handle.displaceable.store(lines.woken.is_empty() && lines.len() > 0, Relaxed);
         let next = lines.pop();
         if next.is_none() {
-            lines.idle_runners.push(runner);
-            handle.idle.store(1, SeqCst);
+            self.list_as_idle(&mut lines, runner);
         }
         next
+    }
+
+    /// If not, the runner is listed as idle and should [`RunQueue::rest`].
+    pub fn has_work_for(&self, runner: usize) -> bool {
+        let mut lines = self.lines.lock();
+        if lines.len() == 0 {
+            self.runners[runner].displaceable.store(false, Relaxed);
+            self.list_as_idle(&mut lines, runner);
+        }
+        lines.len() > 0
+    }
+
+    fn list_as_idle(&self, lines: &mut Lines, runner: usize) {
+        lines.idle_runners.push(runner);
+        self.runners[runner].idle.store(1, SeqCst);
     }
 
     pub fn awake_runners(&self) -> usize {
@@ -211,7 +227,7 @@ impl RunQueue {
             idle.inspect(|&runner| self.runners[runner].idle.store(0, SeqCst));
             drop(lines);
             if idle == Some(PORTER) {
-                self.page.chute.knock();
+                self.poller.knock(&self.page.chute);
             } else if let Some(runner) = idle {
                 futex_wake(&self.runners[runner].idle);
             } else if any_woken

@@ -39,6 +39,7 @@ pub struct Runner {
     courier: Courier,
     timer: libc::timer_t,
     cleared: bool,
+    was_rest_long: bool,
     /// When its writes so far will have been paid for.
     writes_paid_at: Duration,
     links_polled_at: Duration,
@@ -81,6 +82,7 @@ impl Runner {
             courier,
             timer,
             cleared: false,
+            was_rest_long: false,
             writes_paid_at,
             links_polled_at: Duration::ZERO,
             links_flushed_at: Duration::ZERO,
@@ -90,6 +92,10 @@ impl Runner {
 
     pub fn run(mut self) -> ! {
         loop {
+            if !self.cleared && !self.world.queue.has_work_for(self.index) {
+                self.rest();
+                continue;
+            }
             if self.station.take_interrupt() || !self.cleared {
                 self.await_clearance();
             }
@@ -103,11 +109,11 @@ impl Runner {
     fn await_clearance(&mut self) {
         self.send_mail_and_news();
         loop {
-            if !self.cleared {
+            if !mem::replace(&mut self.cleared, true) {
                 self.set_timer(TICK);
             }
             let Some(hold) = self.world.pacer.check(self.world.queue.awake_runners()) else {
-                return self.cleared = true;
+                return;
             };
             self.stand_down();
             if self.porter.is_some() {
@@ -122,25 +128,34 @@ impl Runner {
 
     fn rest(&mut self) {
         self.send_mail_and_news();
-        // The timer is left on until it fires, since most rests are shorter than a tick.
-        while !match &mut self.porter {
-            Some(porter) => porter.rest(self.world, &mut self.courier),
-            None => self.world.queue.rest(self.index),
-        } {
-            if self.station.take_interrupt() {
-                self.stand_down();
-            }
+        // The timer is left on through rests that are likely to end before it fires.
+        if self.was_rest_long {
+            self.stand_down();
         }
-        if self.porter.is_some() {
+        let began = lease_clock();
+        if let Some(porter) = &mut self.porter {
+            porter.rest(self.world, &mut self.courier);
             self.world.queue.stop_resting(self.index);
             self.fetch_mail();
+            self.stand_down_if_interrupted();
+        } else {
+            while !self.world.queue.rest(self.index) {
+                self.stand_down_if_interrupted();
+            }
+        }
+        self.was_rest_long = lease_clock() - began > TICK;
+    }
+
+    fn stand_down_if_interrupted(&mut self) {
+        if self.station.take_interrupt() {
+            self.stand_down();
         }
     }
 
     fn fetch_mail(&mut self) {
         self.courier.empty_chute();
         self.courier.serve_links();
-        self.courier.fx.now = lease_clock();
+        self.courier.serve_timers();
         self.links_polled_at = self.courier.fx.now;
         self.courier.make_rounds();
         self.send_mail_and_news();
@@ -158,8 +173,9 @@ impl Runner {
     }
 
     fn stand_down(&mut self) {
-        self.set_timer(Duration::ZERO);
-        self.cleared = false;
+        if mem::take(&mut self.cleared) {
+            self.set_timer(Duration::ZERO);
+        }
     }
 
     fn set_timer(&self, period: Duration) {
@@ -207,7 +223,7 @@ impl Runner {
                 self.courier.empty_chute();
                 if now >= self.links_polled_at + LINK_POLL_GAP {
                     self.links_polled_at = now;
-                    self.courier.poll_links();
+                    self.courier.poll_links(&self.world.poller.all);
                     self.courier.serve_links();
                 }
             }

@@ -20,7 +20,7 @@ use std::error::Error;
 use std::os::fd::AsRawFd;
 
 /// No kernel thread may exit by itself. Once the first has, `/proc` shows no memory for the process.
-const ALWAYS_ALLOWED: [i64; 21] = [
+const ALWAYS_ALLOWED: [i64; 22] = [
     libc::SYS_read,
     libc::SYS_write,
     libc::SYS_writev,
@@ -35,6 +35,7 @@ const ALWAYS_ALLOWED: [i64; 21] = [
     libc::SYS_mremap,
     libc::SYS_mprotect,
     libc::SYS_timer_settime,
+    libc::SYS_timerfd_settime,
     libc::SYS_rt_sigreturn,
     libc::SYS_restart_syscall,
     libc::SYS_sched_yield,

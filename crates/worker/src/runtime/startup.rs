@@ -5,8 +5,8 @@
 
 use super::control::{Control, node_is_gone};
 use super::direct::Links;
-use super::timers::Timers;
 use super::{World, pacer::Pacer, run_queue::RunQueue, runner::Runner, sandbox, uplink::Uplink};
+use super::{poller::Poller, timers::Timers};
 use crate::file_cache::FileCache;
 use crate::frame::{self, Greeting};
 use crate::job_files::{self, JobFiles};
@@ -48,6 +48,8 @@ fn start() -> Result<Infallible> {
     let mut sent = descriptors::receive(&hatch)?.into_iter();
     let (page, link_hatch) = sent.next().zip(sent.next()).ok_or("it was sent no page")?;
     let page = &*Box::leak(Box::new(SharedPage::map(page)?));
+    let doorbell = sent.next().ok_or("it was sent no doorbell")?;
+    let poller = &*Box::leak(Box::new(Poller::new(doorbell)?));
     let greeting: Greeting = frame::read(&socket)?;
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     if std::os::unix::process::parent_id() != greeting.node_pid {
@@ -91,12 +93,13 @@ fn start() -> Result<Infallible> {
         gone: Default::default(),
         buffered_bytes: Default::default(),
         recoveries: Default::default(),
-        queue: RunQueue::new(greeting.runners, page),
+        queue: RunQueue::new(greeting.runners, page, poller),
         pacer: Pacer::new(page),
         reclaimer: Default::default(),
-        timers: Timers::new(greeting.timer_slack, lease_clock()),
+        poller,
+        timers: Timers::new(poller, greeting.timer_slack, lease_clock()),
         uplink: Uplink::new(socket)?,
-        links: Links::new(link_hatch)?,
+        links: Links::new(link_hatch, poller)?,
     }));
     sandbox::close_file_system()?;
     start_runners(world, greeting.runners)

@@ -1,10 +1,14 @@
 //! When each thread next needs attention. A thread has at most one entry.
+//!
+//! Invariant: the poller's alarm is set for no later than the first entry fires.
 
+use super::poller::Poller;
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, time::Duration};
 use tidewater_model::ThreadId;
 
 pub struct Timers {
+    poller: &'static Poller,
     /// Unless it is zero, timers fire only at multiples of this after `origin`.
     pub slack: Duration,
     /// It differs between workers, so that those of one machine do not all wake together.
@@ -15,13 +19,12 @@ pub struct Timers {
 #[derive(Default)]
 struct Inner {
     due: BTreeSet<(Duration, ThreadId)>,
-    /// The control thread will look again by then. Zero while it is awake.
-    watched_until: Duration,
+    alarm: Option<Duration>,
 }
 
 impl Timers {
-    pub fn new(slack: Duration, origin: Duration) -> Self {
-        Self { slack, origin, inner: Mutex::default() }
+    pub fn new(poller: &'static Poller, slack: Duration, origin: Duration) -> Self {
+        Self { poller, slack, origin, inner: Mutex::default() }
     }
 
     fn fires_at(&self, due: Duration) -> Duration {
@@ -32,44 +35,44 @@ impl Timers {
         due.saturating_add(self.slack - Duration::from_nanos(past as u64))
     }
 
-    /// Returns whether the control thread must be woken to see the change.
-    pub fn replace(&self, id: ThreadId, old: Option<Duration>, new: Option<Duration>) -> bool {
+    pub fn replace(&self, id: ThreadId, old: Option<Duration>, new: Option<Duration>) {
         let mut inner = self.inner.lock();
         if let Some(old) = old {
             inner.due.remove(&(old, id));
         }
         inner.due.extend(new.map(|new| (new, id)));
-        let sooner = new.is_some_and(|new| self.fires_at(new) < inner.watched_until);
-        if sooner {
-            inner.watched_until = Duration::ZERO;
+        let new = new.map(|new| self.fires_at(new));
+        if new.is_some_and(|new| inner.alarm.is_none_or(|alarm| new < alarm)) {
+            inner.alarm = new;
+            self.poller.set_alarm(new);
         }
-        sooner
     }
 
     pub fn take_due(&self, now: Duration) -> Vec<ThreadId> {
         let mut inner = self.inner.lock();
-        inner.watched_until = Duration::ZERO;
+        if inner.alarm.is_none_or(|alarm| now < alarm) {
+            return Vec::new();
+        }
         let due = inner.due.extract_if(..=(now, ThreadId(u64::MAX)), |_| true);
-        due.map(|(_, id)| id).collect()
-    }
-
-    /// The control thread is about to sleep until what this returns.
-    pub fn watch(&self) -> Option<Duration> {
-        let mut inner = self.inner.lock();
-        let first = inner.due.first().map(|&(at, _)| self.fires_at(at));
-        inner.watched_until = first.unwrap_or(Duration::MAX);
-        first
+        let due = due.map(|(_, id)| id).collect();
+        inner.alarm = inner.due.first().map(|&(at, _)| self.fires_at(at));
+        self.poller.set_alarm(inner.alarm);
+        due
     }
 }
 
 #[test]
 fn timers_within_one_slack_share_a_wake_up_and_none_is_early() {
     let ms = Duration::from_millis;
-    let timers = Timers::new(ms(100), ms(7));
-    timers.replace(ThreadId(0), None, Some(ms(190)));
-    assert_eq!(timers.watch(), Some(ms(207)));
-    assert!(!timers.replace(ThreadId(1), None, Some(ms(110))));
-    assert!(timers.replace(ThreadId(2), None, Some(ms(100))));
+    let poller = Poller::new(crate::chute::Chute::new_doorbell().unwrap()).unwrap();
+    let timers = Timers::new(Box::leak(poller.into()), ms(100), ms(7));
+    let alarm_after = |id, due| {
+        timers.replace(ThreadId(id), None, Some(ms(due)));
+        timers.inner.lock().alarm
+    };
+    assert_eq!(alarm_after(0, 190), Some(ms(207)));
+    assert_eq!(alarm_after(1, 110), Some(ms(207)));
+    assert_eq!(alarm_after(2, 100), Some(ms(107)));
     assert_eq!(timers.take_due(ms(107)), [ThreadId(2)]);
     assert_eq!(timers.take_due(ms(207)), [ThreadId(1), ThreadId(0)]);
 }

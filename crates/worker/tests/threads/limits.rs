@@ -117,6 +117,9 @@ async fn a_thread_that_takes_over_its_worker_can_still_do_nothing() {
     let (program, pagemap) = (c("edges"), format!("/proc/{pid}/pagemap"));
     let mut allowed = vec!["socket:", "socket:", "pipe:", &pagemap, program.to_str().unwrap()];
     allowed.extend(["anon_inode:[eventfd]", "anon_inode:[eventpoll]", "anon_inode:[userfaultfd]"]);
+    // The rest of its poller.
+    allowed.extend(["anon_inode:[eventpoll]"; 2]);
+    allowed.extend(["anon_inode:[eventfd]", "anon_inode:[timerfd]"]);
     allowed.extend(["/memfd:tidewater-files", "anon_inode:[userfaultfd]"]);
     for descriptor in std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap() {
         let target = std::fs::read_link(descriptor.unwrap().path()).unwrap().display().to_string();

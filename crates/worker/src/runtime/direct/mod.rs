@@ -4,7 +4,7 @@
 //! so a link may fail, and a route may be wrong, at no cost but time. Mail with no route goes to the node.
 //!
 //! The first runner polls the links whenever it minds the chute. At other times, and while a link
-//! is full, the control thread watches them.
+//! is full, the control thread watches them, though the [`Poller`] wakes that runner instead if it sleeps.
 
 mod cipher;
 mod link;
@@ -14,6 +14,7 @@ pub use link::Link;
 pub use ring::SHARED_BYTES;
 
 use super::World;
+use super::poller::Poller;
 use super::uplink::Uplink;
 use crate::kernel::descriptors;
 use cipher::{Frame, Sealer};
@@ -21,7 +22,7 @@ use link::Full;
 use parking_lot::{Mutex, RwLock};
 use ring::Rings;
 use rustix::event::Timespec;
-use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
+use rustix::event::epoll::{self, EventFlags};
 use std::collections::BTreeMap;
 use std::io;
 use std::mem::MaybeUninit;
@@ -37,8 +38,7 @@ const MOST_ROUTES: usize = 1 << 16;
 pub struct Links {
     /// Where the node passes each link's descriptor.
     hatch: OwnedFd,
-    /// Readable when any link needs attention.
-    pub epoll: OwnedFd,
+    poller: &'static Poller,
     open: RwLock<BTreeMap<LinkId, Arc<Link>>>,
     routes: RwLock<BTreeMap<ThreadId, (Epoch, Arc<Link>)>>,
     /// How many links are open, and how many of them wait for room.
@@ -54,12 +54,11 @@ pub struct Links {
 pub type Ready = (Arc<Link>, bool);
 
 impl Links {
-    pub fn new(hatch: OwnedFd) -> io::Result<Self> {
+    pub fn new(hatch: OwnedFd, poller: &'static Poller) -> io::Result<Self> {
         // The cipher looks at CPUID on first use, which a runner may be unable to do.
         cipher::Cipher::new(&[0; 32], true).seal(&Frame::Hello, &mut Vec::new())?;
         let (open, routes, count, blocked, deferred, is_watched) = Default::default();
-        let epoll = epoll::create(CreateFlags::empty())?;
-        Ok(Self { hatch, epoll, open, routes, count, blocked, deferred, is_watched })
+        Ok(Self { hatch, poller, open, routes, count, blocked, deferred, is_watched })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -70,8 +69,7 @@ impl Links {
     pub fn add(&self, id: LinkId, secret: &[u8; 32], is_dialler: bool, uplink: &Uplink) {
         let mut passed = descriptors::receive(&self.hatch).unwrap_or_default().into_iter();
         let socket = passed.next();
-        let watch =
-            |it: &OwnedFd| epoll::add(&self.epoll, it, EventData::new_u64(id.0), EventFlags::IN);
+        let watch = |it: &OwnedFd| self.poller.watch(it, id, EventFlags::IN);
         let Some(socket) = socket.filter(|socket| watch(socket).is_ok()) else {
             return uplink.push(&FromWorker::LinkClosed(id));
         };
@@ -132,7 +130,10 @@ impl Links {
             if (was == Some(Full::Socket)) != (full == Some(Full::Socket)) {
                 let mut flags = EventFlags::IN;
                 flags.set(EventFlags::OUT, full == Some(Full::Socket));
-                epoll::modify(&self.epoll, &link.socket, EventData::new_u64(link.id.0), flags)?;
+                // Held throughout, so that a link which is closed meanwhile is not watched again.
+                let open = self.open.read();
+                open.get(&link.id).ok_or(io::ErrorKind::NotConnected)?;
+                self.poller.watch(&link.socket, link.id, flags)?;
             }
             Ok(())
         });
@@ -157,14 +158,13 @@ impl Links {
         deferred.iter().for_each(|link| self.flush(link, uplink));
     }
 
-    /// Adds the links that need attention to `ready`, without waiting.
-    pub fn poll(&self, ready: &mut Vec<Ready>) {
+    /// Adds the links that need attention to `ready`, without waiting. `set` is the caller's own of the poller's.
+    pub fn poll(&self, set: &OwnedFd, ready: &mut Vec<Ready>) {
         if self.is_empty() {
             return;
         }
         let mut events = [MaybeUninit::uninit(); MOST_LINKS];
-        let Ok((events, _)) = epoll::wait(&self.epoll, &mut events, Some(&Timespec::default()))
-        else {
+        let Ok((events, _)) = epoll::wait(set, &mut events, Some(&Timespec::default())) else {
             return;
         };
         let open = self.open.read();
@@ -231,7 +231,7 @@ impl Links {
         }
         self.routes.write().retain(|_, (_, known)| known.id != link.id);
         // The node has the socket open too, so closing it here would not stop its events.
-        let _ = epoll::delete(&self.epoll, &link.socket);
+        self.poller.forget(&link.socket);
         self.count.fetch_sub(1, SeqCst);
         let was_blocked = link.outgoing.lock().blocked.take().is_some();
         self.blocked.fetch_sub(was_blocked.into(), SeqCst);
