@@ -100,6 +100,8 @@ pub enum Command {
         replay: Option<Bytes>,
         /// Obeyed before the thread can run.
         stop: Option<Stop>,
+        /// The planner moved it, so it will stay a while, and loses nothing by waiting for its turn.
+        is_planned: bool,
     },
     /// Stops the thread and every write to its memory. Answered by `Frozen`.
     Freeze(Purpose),

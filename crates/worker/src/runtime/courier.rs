@@ -266,7 +266,11 @@ impl Courier {
         let (page, runnable) = (self.world.page, seat.wants_cpu());
         if mem::replace(&mut seat.counted_runnable, runnable) != runnable {
             self.world.queue.count_runnable(runnable, self.fx.now);
+            if !runnable {
+                seat.turn.is_parked = seat.thread().is_some_and(|it| it.is_parked());
+            }
             if seat.blocked
+                && !seat.turn.is_parked
                 && seat.thread().is_some_and(|it| {
                     it.io.is_blocked_on_mail() && it.alarm().is_none() && !it.io.is_inlining()
                 })

@@ -38,6 +38,15 @@ pub struct Turn {
     renewed_at: u64,
     /// How often it has woken during this slice.
     wakings: u32,
+    /// It has stopped only for a page, which says nothing of its habits.
+    pub is_parked: bool,
+}
+
+impl Turn {
+    /// For a thread that is to wait behind all that are ready.
+    pub fn used_up() -> Self {
+        Self { used: SLICE, renewed_at: u64::MAX, ..Self::default() }
+    }
 }
 
 pub struct RunQueue {
@@ -110,6 +119,15 @@ impl Lines {
         self.long_from = self.slices + CALM_SLICES + self.ready.len() as u64;
     }
 
+    fn push_woken(&mut self, slot: Arc<Slot>, turn: &mut Turn) {
+        let was_parked = std::mem::take(&mut turn.is_parked);
+        if self.slices >= turn.renewed_at {
+            self.renew(turn);
+        }
+        turn.wakings = turn.wakings.saturating_add((!was_parked).into());
+        if turn.used < SLICE { self.woken.push_back(slot) } else { self.send_to_back(slot, turn) }
+    }
+
     fn send_to_back(&mut self, slot: Arc<Slot>, turn: &mut Turn) {
         self.slices += 1;
         if turn.wakings >= NAPPING_WAKINGS {
@@ -120,11 +138,7 @@ impl Lines {
     }
 
     fn renew(&self, turn: &mut Turn) {
-        *turn = Turn {
-            used: Duration::ZERO,
-            renewed_at: self.slices + self.ready.len() as u64 + 1,
-            wakings: 0,
-        };
+        *turn = Turn { renewed_at: self.slices + self.ready.len() as u64 + 1, ..Turn::default() };
     }
 }
 
@@ -140,12 +154,7 @@ impl RunQueue {
     }
 
     pub fn push_woken(&self, slot: Arc<Slot>, turn: &mut Turn) {
-        let mut lines = self.lines.lock();
-        if lines.slices >= turn.renewed_at {
-            lines.renew(turn);
-        }
-        turn.wakings = turn.wakings.saturating_add(1);
-        if turn.used < SLICE { lines.woken.push_back(slot) } else { lines.send_to_back(slot, turn) }
+        self.lines.lock().push_woken(slot, turn);
     }
 
     /// Puts back a thread that could have gone on. It keeps its place if it has slice left.
@@ -265,6 +274,21 @@ mod tests {
         assert_eq!(lines.slice(1, 2), LONG_SLICE);
         lines.ready.extend((0..798).map(|id| Arc::new(Slot::new(ThreadId(id)))));
         assert_eq!(lines.slice(1, 2), LONGEST_ROUND / 400);
+    }
+
+    #[test]
+    fn an_arrival_waits_its_turn_and_its_waits_for_pages_do_not_shorten_slices() {
+        let (mut lines, slot) = (Lines::default(), |id| Arc::new(Slot::new(ThreadId(id))));
+        let mut turn = Turn::used_up();
+        lines.ready.push_back(slot(0));
+        lines.push_woken(slot(1), &mut turn);
+        assert_eq!([(); 2].map(|()| lines.pop().unwrap().id.0), [0, 1]);
+        for _ in 0..NAPPING_WAKINGS {
+            turn.is_parked = true;
+            lines.push_woken(slot(1), &mut turn);
+        }
+        lines.send_to_back(slot(1), &mut turn);
+        assert_eq!(lines.slice(0, 1), LONG_SLICE);
     }
 
     #[test]

@@ -261,7 +261,16 @@ impl Seat {
                 }
                 self.start(Thread::birth(program, backing, extents, io), stop, world, fx);
             }
-            Command::Land { epoch, extents, record, present, missing, replay, stop } => {
+            Command::Land {
+                epoch,
+                extents,
+                record,
+                present,
+                missing,
+                replay,
+                stop,
+                is_planned,
+            } => {
                 self.arriving.push(&record);
                 let (luggage, record) =
                     (mem::take(&mut self.luggage), mem::take(&mut self.arriving));
@@ -271,6 +280,10 @@ impl Seat {
                 let landed = landed.and_then(|mut thread| {
                     thread.io.unpack(&luggage).map_err(io::Error::other)?;
                     thread.io.land(epoch, replay, fx);
+                    // Its pages can be loaded while those ahead of it run.
+                    if is_planned && !missing.is_empty() && thread.is_computing() {
+                        self.turn = Turn::used_up();
+                    }
                     Ok(thread)
                 });
                 match landed {

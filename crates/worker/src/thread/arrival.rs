@@ -18,7 +18,12 @@ pub struct Stalls {
 }
 
 impl Thread {
-    pub(super) fn is_parked(&self) -> bool {
+    /// Whether it was stopped between two instructions, and not in a call.
+    pub fn is_computing(&self) -> bool {
+        matches!(self.state.next, Next::Resume)
+    }
+
+    pub fn is_parked(&self) -> bool {
         self.stalls.parked.is_some()
     }
 

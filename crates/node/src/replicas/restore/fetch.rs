@@ -324,7 +324,16 @@ impl Plan {
             let (replay, stop) = (Some(log), session.thread(key).entry().stop_order());
             session.command(
                 key,
-                Command::Land { epoch, extents, record, present, missing, replay, stop },
+                Command::Land {
+                    epoch,
+                    extents,
+                    record,
+                    present,
+                    missing,
+                    replay,
+                    stop,
+                    is_planned: false,
+                },
             );
             session.begin_life(key, History::restored(epoch, stamp));
             reach(Step::Restored);

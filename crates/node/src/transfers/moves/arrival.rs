@@ -214,8 +214,11 @@ impl Session {
             missing = missing.union(&pages);
             self.leave_unloaded(key, checkpoint, pages);
         }
-        let (replay, stop) = (None, None);
-        self.command(key, Command::Land { epoch, extents, record, present, missing, replay, stop });
+        let (replay, stop, is_planned) = (None, None, effects.is_planned);
+        self.command(
+            key,
+            Command::Land { epoch, extents, record, present, missing, replay, stop, is_planned },
+        );
         self.petition(key, commit);
     }
 

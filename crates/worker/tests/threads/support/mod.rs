@@ -449,6 +449,7 @@ impl Rig {
             to,
             id,
             Command::Land {
+                is_planned: false,
                 epoch,
                 extents,
                 record,
@@ -480,6 +481,7 @@ impl Rig {
             place,
             id,
             Command::Land {
+                is_planned: false,
                 epoch,
                 extents,
                 record,
