@@ -4,30 +4,34 @@
 use crate::transfers::errand::CHUNK_BYTES;
 use parking_lot::Mutex;
 use std::ops::{Deref, DerefMut};
+use std::time::{Duration, Instant};
 use tidewater_storage::Block;
 
 const MOST_SPARE: usize = 8;
 
-static SPARE: Mutex<Vec<Block>> = Mutex::new(Vec::new());
+/// A spare is freed if nobody has wanted it for this long.
+const KEPT_FOR: Duration = Duration::from_secs(1);
+
+/// Each with the time at which it was given back, the oldest first.
+static SPARE: Mutex<Vec<(Block, Instant)>> = Mutex::new(Vec::new());
 
 /// Aligned for direct I/O. It may still hold its last user's bytes.
 pub struct Buffer(Option<Block>);
 
 pub fn chunk_buffer() -> Buffer {
-    let spare = SPARE.lock().pop();
+    let spare = SPARE.lock().pop().map(|(block, _)| block);
     Buffer(spare.or_else(|| Some(Block::zeroed(CHUNK_BYTES as usize))))
 }
 
-/// For a node that has nothing to carry.
 pub fn free_spare() {
-    SPARE.lock().clear();
+    SPARE.lock().retain(|(_, since)| since.elapsed() < KEPT_FOR);
 }
 
 impl Drop for Buffer {
     fn drop(&mut self) {
         let mut spare = SPARE.lock();
         if spare.len() < MOST_SPARE {
-            spare.extend(self.0.take());
+            spare.extend(self.0.take().map(|block| (block, Instant::now())));
         }
     }
 }

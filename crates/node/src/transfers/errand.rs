@@ -8,7 +8,7 @@
 use crate::hosting::resident::Resident;
 use crate::memory::warden::{Wait, is_within_charge};
 use crate::session::{Handle, Session};
-use crate::transfers::buffers::chunk_buffer;
+use crate::transfers::buffers::{Buffer, chunk_buffer};
 use crate::transfers::lazy::Unloaded;
 use crate::transfers::pool::Pool;
 use crate::transfers::record::Import;
@@ -24,8 +24,8 @@ use tokio::sync::oneshot;
 /// How many pages are read, sent or filled at a time: few enough to stay in a core's cache.
 pub const CHUNK_BYTES: u64 = 512 << 10;
 
-/// Some pages, and room for their bytes.
-pub type Chunk = (PageSet, Vec<u8>);
+/// Some pages, and a buffer whose front is for their bytes.
+pub type Chunk = (PageSet, Buffer);
 
 /// Where a thread with these pages should arrive in huge ones.
 pub fn huge_spans(present: &PageSet) -> PageSet {
@@ -316,7 +316,9 @@ impl Errand {
             self.load(pages).await?;
         }
         let read = |errand: &Self, mut part: Vec<Chunk>| {
-            part.iter_mut().try_for_each(|(pages, bytes)| errand.read_loaded(pages, bytes))?;
+            part.iter_mut().try_for_each(|(pages, bytes)| {
+                errand.read_loaded(pages, &mut bytes[..pages.bytes() as usize])
+            })?;
             Ok(part)
         };
         if chunks.len() <= CHUNKS_OF_A_READER {

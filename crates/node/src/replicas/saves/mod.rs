@@ -21,6 +21,7 @@ use crate::transfers::errand::Kind;
 use line::Line;
 use rest::Rest;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 use tidewater_model::{NodeId, TenantId, ThreadKey};
 use tidewater_protocol::chain::Stamp;
@@ -42,6 +43,8 @@ const BATCH_THREADS: usize = 64;
 const BATCH_BYTES: u64 = 32 << 20;
 /// How far down the queue to look for threads with the same holders.
 const LOOK_AHEAD: usize = 256;
+/// Timed checkpoints come due in steps, and so share their streams, buffers, kernel threads and syncs.
+const STEPS_IN_A_PERIOD: u32 = 32;
 const RETRY: Duration = Duration::from_millis(100);
 /// How long a holder that has failed us is passed over, though the controller thinks it well.
 const SHUNNED_FOR: Duration = Duration::from_secs(10);
@@ -93,7 +96,7 @@ struct Captured {
 impl Schedule {
     pub fn begin(&mut self, age: Duration) {
         self.last = Instant::now().checked_sub(age);
-        self.patience = rand::random_range(0.7..1.0);
+        self.patience = rand::random_range(0.7 + 1.0 / f64::from(STEPS_IN_A_PERIOD)..1.0);
         self.note_restore(self.since_restore());
     }
 
@@ -107,7 +110,11 @@ impl Schedule {
 
     fn due(&self, period: Duration) -> Option<Instant> {
         let interval = checkpoint_interval(period, self.restored.map(|(_, ago)| ago));
-        self.last?.checked_add(interval.mul_f64(self.patience))
+        let due = self.last?.checked_add(interval.mul_f64(self.patience))?;
+        // Only the steps' distance from one another matters.
+        static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+        let step_ns = (interval / STEPS_IN_A_PERIOD).as_nanos().max(1);
+        Some(due - Duration::from_nanos(((due - *ORIGIN).as_nanos() % step_ns) as u64))
     }
 
     pub fn age(&self) -> Option<Duration> {

@@ -155,13 +155,15 @@ impl Crew {
             }
             self.sinks.push((holder.node, sink));
         }
+        let mut buffer = Buffer::default();
         for ((errand, _), save) in batch.iter().zip(saves) {
-            match self.capture(errand, save).await {
+            match self.capture(errand, save, &mut buffer).await {
                 Ok(()) => {}
                 Err(Halt::Thread) => errand.post(Session::thaw),
                 Err(Halt::Holder(holder, error)) => return Err((holder, error)),
             }
         }
+        drop(buffer);
         let commit = Deposit::Commit(node.controllers.seen());
         if let Err(Halt::Holder(holder, error)) = self.deposit(&commit, &[]).await {
             return Err((holder, error));
@@ -183,7 +185,12 @@ impl Crew {
         Ok(answers)
     }
 
-    async fn capture(&mut self, errand: &Errand, save: Save) -> Result<(), Halt> {
+    async fn capture(
+        &mut self,
+        errand: &Errand,
+        save: Save,
+        buffer: &mut Buffer,
+    ) -> Result<(), Halt> {
         let mut scan = errand.peek().await?;
         let held = if save.base.is_some() {
             scan.present.difference(&errand.unsaved()?)
@@ -192,7 +199,6 @@ impl Crew {
         };
         self.deposit(&Deposit::Begin(errand.key, save), &[]).await?;
         let unsaved_bytes = scan.present.difference(&held).bytes();
-        let mut buffer = Buffer::default();
         if save.base.is_some() && unsaved_bytes <= SHORT_PAUSE_BYTES {
             buffer.grow_to(errand, unsaved_bytes).await?;
         }
@@ -212,7 +218,7 @@ impl Crew {
         buffer.grow_to(errand, rest.bytes()).await?;
         let mut buffered = Vec::new();
         for pages in rest.chunks(CHUNK_BYTES) {
-            if let Some(chunk) = buffer.take(pages.bytes()) {
+            if let Some(chunk) = buffer.take() {
                 buffered.push((pages, chunk));
             } else {
                 self.hurry.raise();
@@ -222,7 +228,9 @@ impl Crew {
         let buffered = errand.read_each(buffered).await?;
         errand.post(Session::thaw);
         for (pages, chunk) in buffered {
-            self.deposit(&Deposit::Pages(pages), &chunk).await?;
+            let bytes = &chunk[..pages.bytes() as usize];
+            self.deposit(&Deposit::Pages(pages), bytes).await?;
+            buffer.give_back(chunk);
         }
         let record = errand
             .stream_record(capture.record, capture.rest_bytes, async |part| {
