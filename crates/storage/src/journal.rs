@@ -149,6 +149,8 @@ impl Journal {
             let blanks = self.header.blanks(first..self.capacity.min(first + PIECE_SECTORS));
             self.write(first, &blanks)?;
         }
+        // It is cached in large folios, all of whose blocks the kernel would visit at each append.
+        let _ = fadvise(&self.file, 0, None, Advice::DontNeed);
         Ok(())
     }
 
