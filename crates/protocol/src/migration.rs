@@ -32,6 +32,20 @@ pub enum Urgency {
     Requested,
     /// It only evens out the load, so it does better to run on than to wait for pages.
     Balances,
+    /// It only evens out the load, but will have to queue for a CPU, so its pages can come meanwhile.
+    JoinsQueue,
+}
+
+impl Urgency {
+    /// `has_queue`: the job's threads there already wait for CPUs.
+    pub fn at_destination(self, has_queue: bool) -> Self {
+        if self == Self::Balances && has_queue { Self::JoinsQueue } else { self }
+    }
+
+    /// Whether the destination loads the thread's checkpoint before the release.
+    pub fn preloads(self) -> bool {
+        matches!(self, Self::Requested | Self::Balances)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

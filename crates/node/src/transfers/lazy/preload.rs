@@ -52,7 +52,7 @@ impl PreloadWait {
     /// wait for that does not add its thread to a queue.
     pub async fn until_ready(self) {
         let (to_begin, to_end) = match self.urgency {
-            Urgency::MakesRoom => return,
+            Urgency::MakesRoom | Urgency::JoinsQueue => return,
             Urgency::Requested => (Duration::ZERO, SHORT_WAIT),
             Urgency::Balances => (
                 LONGEST_WAIT,
@@ -82,7 +82,7 @@ impl Preload {
         let ((begin, begun), (end, ended)) = (oneshot::channel(), oneshot::channel());
         let (mut begin, end) = (Some(begin), Arc::new(end));
         // In a handover, preloads only took the disk and the cores from the moves: `journal/preloading.md`.
-        for pages in this.held.chunks(CHUNK_BYTES).take_while(|_| urgency != Urgency::MakesRoom) {
+        for pages in this.held.chunks(CHUNK_BYTES).take_while(|_| urgency.preloads()) {
             let (own, errand, begin, end) =
                 (node.clone(), errand.clone(), begin.take(), end.clone());
             let (checkpoint, progress) =

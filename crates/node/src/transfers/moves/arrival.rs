@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tidewater_model::units::Size;
-use tidewater_model::{Job, NodeId, PAGE_BYTES, PageSet, ThreadKey};
+use tidewater_model::{Job, JobId, NodeId, PAGE_BYTES, PageSet, ThreadKey};
 use tidewater_protocol::durability::Keeper;
 use tidewater_protocol::entry::Seat;
 use tidewater_protocol::wire::peer::Arrival;
@@ -134,6 +134,12 @@ impl Session {
         self.lease_for_arriving_mail(key, offer.mail_bytes);
         self.claim_extents(key, offer.extents.clone());
         Ok(self.begin_errand(key, Kind::Arrival))
+    }
+
+    /// Whether more of the job's threads want a CPU here than there are CPUs.
+    pub(super) fn has_queue_for_cpus(&self, job: JobId) -> bool {
+        let runnable = self.worker(job).map_or(0, |it| it.process.load().runnable_now);
+        runnable as f64 > self.node.spec.cpus
     }
 
     /// For mail beyond what the offer foresaw.

@@ -132,7 +132,7 @@ impl Lane<'_> {
         Ok(&self.arriving.get(&id).ok_or(CalledOff)?.inflow)
     }
 
-    async fn on_offer(&mut self, offer: Offer) {
+    async fn on_offer(&mut self, mut offer: Offer) {
         self.arriving.retain(|_, it| !it.inflow.is_complete());
         let (job, to, asked) = (self.job.clone(), self.to, offer.clone());
         let (from, sender) = (self.from, self.sender.clone());
@@ -142,10 +142,11 @@ impl Lane<'_> {
                 session.urge_heartbeat.notify_one();
                 return Err(None);
             }
-            session.consider(&job, to, &asked)
+            Ok((session.consider(&job, to, &asked)?, session.has_queue_for_cpus(job.id)))
         });
         match answer.await.unwrap_or(Err(None)) {
-            Ok(errand) => {
+            Ok((errand, has_queue)) => {
+                offer.urgency = offer.urgency.at_destination(has_queue);
                 let (sender, receipts) = (self.sender.clone(), self.receipts.clone());
                 let inflow = self.node.inflows.add(sender, offer.id, errand, receipts);
                 let arriving = Arriving {
