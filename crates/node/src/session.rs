@@ -196,7 +196,7 @@ impl Session {
                 break;
             }
         }
-        self.send_appends();
+        self.send_appends(now);
         self.start_restores();
         self.send_output();
         self.send_lookups();

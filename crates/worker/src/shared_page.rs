@@ -63,6 +63,8 @@ pub struct Fields {
     unpaced: AtomicU64,
     /// The first so many runners have the best cores, and are called for before the others.
     pub preferred_runners: AtomicU64,
+    /// How long a thread waits between its turns while all of them only compute, and otherwise zero.
+    pub calm_round_ms: AtomicU64,
     pub chute: Chute,
 }
 

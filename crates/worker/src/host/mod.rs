@@ -409,6 +409,11 @@ impl Worker {
         *load
     }
 
+    /// How long a thread waits between its turns if all of them only compute, by the worker's own word.
+    pub fn calm_round(&self) -> Duration {
+        Duration::from_millis(self.page.calm_round_ms.load(Relaxed))
+    }
+
     /// Whether any mail has moved since the last call, by the worker's own word.
     pub fn has_mail_moved(&self) -> bool {
         self.page.has_mail_moved.swap(false, Relaxed)

@@ -164,6 +164,8 @@ impl RunQueue {
             lines.shorten_slices();
         }
         let slice = lines.slice(self.page.waits.load(Relaxed), self.runners.len());
+        let turns = if slice > SLICE { lines.ready.len() / self.runners.len() } else { 0 };
+        self.page.calm_round_ms.store(turns as u64 * slice.as_millis() as u64, Relaxed);
         if turn.used >= if turn.wakings > 0 { SLICE } else { slice } || yielded {
             lines.send_to_back(slot, turn)
         } else if turn.wakings > 0 && turn.used < TICK {

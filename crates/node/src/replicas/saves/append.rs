@@ -1,9 +1,10 @@
 //! Sends threads' logs to their holders. A thread's sends wait for this, so it goes at once, and
-//! batches only what became ready at the same moment. Only large appends take turns: they share a
-//! connection with mail, and too many at once would all be late.
+//! batches only what became ready at the same moment, unless its job [can wait](super::gathering). Only
+//! large appends take turns: they share a connection with mail, and too many at once would all be late.
 
 use crate::Node;
 use crate::cpu::spending::Work;
+use crate::hosting::workers::Running;
 use crate::replicas::holder;
 use crate::session::Session;
 use crate::transfers::errand::Tracker;
@@ -11,7 +12,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tidewater_model::ThreadKey;
 use tidewater_protocol::chain::{Append, Refusal};
 use tidewater_protocol::custody::Phase;
@@ -51,11 +52,18 @@ impl Queue {
 pub struct Ticket(Weak<Mutex<Tracker>>);
 
 impl Session {
-    pub(super) fn queue_append(&mut self, key: ThreadKey) {
+    pub(super) fn queue_append(&mut self, key: ThreadKey, now: Instant) {
+        if !self.thread(key).copy.keeper.wants_append() {
+            return;
+        }
+        let all_run = |it: &&Running| it.process.load().runnable_now >= it.threads as u64;
+        let round = self.worker(key.job).filter(all_run).map(|it| it.process.calm_round());
+        if let Some(until) = self.saves.gathering.hold(key.job, round.unwrap_or_default(), now) {
+            return self.stir_at(key, until);
+        }
         let thread = self.thread(key);
         let (phase, keeper) = (thread.custody.phase(), &thread.copy.keeper);
         let holders = match phase {
-            _ if !keeper.wants_append() => None,
             Phase::Settled if keeper.holders().is_empty() => self.choose_holders(key),
             Phase::Settled | Phase::Leaving { .. } => {
                 Some(keeper.holders().to_vec()).filter(|holders| !holders.is_empty())
@@ -71,7 +79,8 @@ impl Session {
         self.saves.appends.entry(holders).or_default().waiting.push((key, ticket, append));
     }
 
-    pub fn send_appends(&mut self) {
+    pub fn send_appends(&mut self, now: Instant) {
+        self.saves.gathering.end_due(now);
         let (queues, mut batches) = (&mut self.saves.appends, Vec::new());
         queues.retain(|holders, queue| {
             let batch = queue.take_batch();

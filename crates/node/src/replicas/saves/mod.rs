@@ -7,6 +7,7 @@ mod abort;
 mod append;
 mod billets;
 mod buffer;
+mod gathering;
 mod line;
 mod placement;
 mod rest;
@@ -54,6 +55,7 @@ pub struct State {
     /// Indexed by urgency.
     lines: [Line; 2],
     appends: append::Queues,
+    gathering: gathering::Gathering,
     shunned: BTreeMap<NodeId, Instant>,
     rest: Rest,
 }
@@ -266,7 +268,7 @@ impl Session {
         if is_in_background && (holds_up_log || copy.saving.wanted == Some(true)) {
             copy.saving.hurry.raise();
         }
-        self.queue_append(key);
+        self.queue_append(key, now);
     }
 
     fn hold_back(&mut self, key: ThreadKey) {
