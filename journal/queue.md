@@ -35,3 +35,20 @@ CPU is shared and not reserved, so something else must bound the tasks that run 
 their lives being started. So each counts for the CPU that it is seen to want, and at least a sixteenth.
 
 `--reserve` only raises what a thread is charged from birth, which admission, placement and restores already respect.
+
+## The rate
+
+`tests/cases/queue/many-trivial-tasks.py` measures it. In these runs 16 nodes and one controller shared 16 cores, on a machine whose other 16 were
+crowded by builds. Each row is three runs of 10,000 tasks, taken in turn with the other's.
+
+| with | tasks a second | CPU for each task: worker, node, controller | longest decision |
+|---|---|---|---|
+| Sixteen short tasks for each CPU | 961 to 997 | 11.7, 2.8, 0.8 ms | 18 to 43 ms |
+| Eight, and no search for `rdtsc` if a sibling's worker has made it | 928 to 1,002 | 10.5, 3.3, 0.9 ms | 13 to 15 ms |
+
+The two changes were not measured apart. One run of 100,000 with the second gave 881 a second, and 22 ms. Tasks that each print a line ran at 802 with the first.
+
+The cores are the limit, since 15 ms on 16 of them allow 1,070 a second. A worker's start has no single cause: of a node's samples, loading the binary took 9%,
+answering CPUID 12%, and page faults in the worker's first thread 20%. The leader's limit is near: it spends 0.5 ms on each task, in which the
+survey that places it is the largest part, and starts none while it plans. With fewer tasks at once it planned 130 times a second, so a short task no longer
+asks for a plan. That was not measured. To go much faster, tasks would have to share workers and surveys.

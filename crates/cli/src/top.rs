@@ -90,10 +90,7 @@ fn screen(mut view: Overview, rows: usize) -> String {
         summary,
         table(["TENANT", "CPUS", "ENTITLED", "OF THE CLUSTER"], tenants.take(rows)),
         table(["NODE", "STATE", "THREADS", "CPU", "MEMORY", "TENANTS"], nodes.take(rows)),
-        table(
-            ["JOB", "TENANT", "STATE", "THREADS", "PROGRESS", "MOVES", "PROGRAM"],
-            jobs.take(rows),
-        ),
+        table(["JOB", "TENANT", "STATE", "THREADS", "PROGRESS", "MOVES", "NAME"], jobs.take(rows)),
         table(["MOVED", "TENANT", "THREADS", "ROUTE", "WHY"], moves.take(rows)),
     ]
     .join("\n\n")
