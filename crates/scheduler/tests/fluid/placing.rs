@@ -317,3 +317,16 @@ fn the_next_children_get_the_cpus_of_those_that_have_just_finished() {
         assert_eq!(node, NodeId(0));
     }
 }
+
+#[test]
+fn a_coupled_job_is_split_only_if_one_node_falls_well_short_of_it() {
+    for (delivers, is_split) in [(0.92, false), (0.6, true)] {
+        let mut world = World::uniform(4, 4.0, &[1.0, 3.0]);
+        world.nodes.iter_mut().for_each(|node| node.delivers = delivers);
+        world.submit(0, 200, MB, Habit::Busy);
+        world.run(20.0);
+        let job = world.submit(1, 4, MB, Habit::Lockstep);
+        world.run(30.0);
+        assert_eq!(world.nodes_of(job).len() > 1, is_split, "at {delivers}\n{}", world.picture());
+    }
+}

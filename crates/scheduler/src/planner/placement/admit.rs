@@ -4,7 +4,7 @@
 //! to its home. So an owner's new threads start where the borrower is about to leave.
 
 use super::layout::{Layout, Load, MOST_THREADS_OF_A_JOB};
-use super::least;
+use super::{least, payoff::SPLIT_LOSS};
 use crate::parameters::{CONFIRM_S, DEAD_BAND, TOLERANCE, USABLE_MEMORY, WIDTH, ratio};
 use crate::planner::survey::Lot;
 use std::cmp::Reverse;
@@ -53,12 +53,16 @@ pub fn place_many(layout: &mut Layout, like: &Lot, threads: u64) -> Result<Vec<u
 }
 
 /// Gives threads that are due all they want the fewest nodes with CPUs for them. Returns how many are left.
-fn place_together(layout: &mut Layout, like: &Lot, each: &Load, mut left: u64) -> u64 {
+fn place_together(layout: &mut Layout, like: &Lot, each: &Load, all: u64) -> u64 {
+    let mut left = all;
     while left > 0 {
         let fitting = |at: usize| {
             let free_cpus =
                 layout.survey.sites[at].cpus - layout.loads[at].firm - layout.loads[at].booked;
-            ((free_cpus / each.firm + TOLERANCE) as u64).min(layout.room(like, at)).min(left)
+            let threads = free_cpus / each.firm;
+            let holds_all = threads >= (1.0 - SPLIT_LOSS) * all as f64;
+            let threads = if holds_all { all } else { (threads + TOLERANCE) as u64 };
+            threads.min(layout.room(like, at)).min(left)
         };
         let most = layout.sites().map(fitting).max().unwrap_or(0);
         let sites = layout.sites().filter(|&at| most > 0 && fitting(at) == most);

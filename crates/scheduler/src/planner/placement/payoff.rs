@@ -4,11 +4,13 @@
 //! of it waits while any rank moves, so moves made together cost little more than one.
 
 use super::Layout;
-use crate::parameters::{CONFIRM_S, MEMORY_S, ratio};
+use crate::parameters::{CONFIRM_S, MEMORY_S, TOLERANCE, ratio};
 use std::collections::BTreeMap;
 
 /// Moves must win back their cost within this time.
 const PAYOFF_S: f64 = MEMORY_S / 2.0;
+/// The part of its pace that a job is taken to lose once its messages must cross a link.
+pub const SPLIT_LOSS: f64 = TOLERANCE;
 
 /// The job's moves are the lots from `first` on. This takes back all that follow the most gainful run of them.
 pub fn keep_what_pays(layout: &mut Layout, job: usize, first: usize) {
@@ -16,11 +18,13 @@ pub fn keep_what_pays(layout: &mut Layout, job: usize, first: usize) {
     let due_cpus = work.demand * layout.survey.tenants[work.tenant].waking_pace();
     // A job that has just been paused is likely to be measured wrongly, and can least afford more.
     let least_pause_s = CONFIRM_S / 2.0 + work.paused_s;
+    let is_whole = work.nodes == 1;
     let (mut undone, mut best) = (Vec::new(), (f64::INFINITY, 0));
     loop {
         let moves = layout.each.len() - first;
         let pause_s = if moves > 0 { least_pause_s + crossing_s(layout, first) } else { 0.0 };
-        let cost = PAYOFF_S * lacking_cpus(layout) + pause_s * due_cpus;
+        let split_cpus = f64::from(is_whole && moves > 0) * SPLIT_LOSS * due_cpus;
+        let cost = PAYOFF_S * (lacking_cpus(layout) + split_cpus) + pause_s * due_cpus;
         if cost <= best.0 {
             best = (cost, moves);
         }
