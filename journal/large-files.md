@@ -25,7 +25,30 @@ Only the chosen column was built. The others were weighed on paper.
 - **A thread that had deleted a file could have been refused room for the next,** since only a checkpoint releases chunks. A refusal now waits for one, and is tried again.
   At first a second refusal could count the first one's checkpoint, so each now raises the id that the checkpoint must have heard of.
 - **The simulator found chunks left behind** after a refusal: those that had been written to an open volume and never committed. A refusal now closes the volume.
+- **A read or a truncation failed if it happened to collect a refusal,** as an independent audit found. Only writes are refused now.
+- **A read-only shared view of a far part of a file was a copy,** to spare memory, and went stale. It now brings the file into memory up to there, or fails.
+- **Keeping four times a node's memory free for checkpoints** refused every chunk on a disk that had gigabytes left. The reserve now follows what the node runs.
 - **Older cases stopped testing what they were for.** Their files of zeros had become holes. They now map those files, which keeps them in memory.
+
+## The figures
+
+Two nodes of 2 GiB and a controller shared four cores and one disk of a busy virtual machine. A program wrote a file in pieces of 64 KiB, and read it back.
+Each figure is from one or two runs, in which every chunk was sent as soon as it was full.
+
+| peak memory, with disks on a tmpfs | worker | nodes | controller, with the `fetch` |
+|---|---|---|---|
+| 1,000 MiB | 71 MiB | 22 and 28 MiB | 28 MiB |
+| 10,000 MiB | 72 MiB | 31 and 25 MiB | 32 MiB |
+
+| on the real disk | native | as a thread |
+|---|---|---|
+| writing 500 MiB, computed at 120 MiB/s | 4.2 to 4.4 s | 4.0 to 4.1 s |
+| reading it at that pace | 3.9 to 4.1 s | 4.3 to 4.6 s |
+| writing 1,000 MiB, and computing nothing | 0.4 to 0.5 s, or 0.9 to 1.0 s with `fsync` | 3.4 to 4.4 s; 2.0 s on a tmpfs |
+| reading that | 0.15 s, from the page cache | 0.8 s |
+
+So a program that only writes is several times slower, since each byte is encrypted, sent, and synced twice, one batch at a time. The slow writer cost the controller 1 s of CPU,
+with a commit for each chunk, so chunks now leave eight at a time.
 
 ## How it is checked
 

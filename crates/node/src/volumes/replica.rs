@@ -12,8 +12,8 @@ use tidewater_storage::{Chunk, VolumeWriter, disk_failed};
 use tidewater_transport::{BulkReader, BulkWriter};
 use tokio::sync::mpsc;
 
-/// Files leave room on the disk for so many checkpoints of all that the node can run.
-const RESERVED_MEMORIES: u64 = 4;
+/// Files leave this much of the disk for checkpoints, and twice what the node's threads take besides.
+const LEAST_RESERVE_BYTES: u64 = 1 << 30;
 
 /// Opens the volume, if the disk has room for so many more bytes once its garbage is gone.
 pub async fn begin(
@@ -22,8 +22,11 @@ pub async fn begin(
     name: VolumeName,
     bytes: u64,
 ) -> Result<VolumeWriter, Refusal> {
+    let session = node.session.lock().clone();
+    let charged_bytes = async { session?.query(|it| it.quota.charged_bytes).await }.await;
+    let reserve_bytes = LEAST_RESERVE_BYTES + 2 * charged_bytes.unwrap_or(0);
     let open = move |node: &Arc<Node>| {
-        let has_room = || node.volumes.has_room(bytes, RESERVED_MEMORIES * node.spec.memory_bytes);
+        let has_room = || node.volumes.has_room(bytes, reserve_bytes);
         match bytes == 0 || has_room()? || node.library.make_room() && has_room()? {
             true => node.volumes.writer(name),
             false => Err(io::ErrorKind::StorageFull.into()),

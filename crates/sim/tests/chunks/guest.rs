@@ -26,6 +26,10 @@ pub struct Guest {
     pub unread: VecDeque<Logged>,
 }
 
+fn is_write(dice: u64) -> bool {
+    (dice >> 16) % 16 < 10
+}
+
 impl Guest {
     pub fn new(frames: usize) -> Self {
         let mut cache = Cache::new(frames);
@@ -75,7 +79,7 @@ impl Guest {
             self.call = None;
             return Ok(false);
         }
-        let is_write = kind < 10;
+        let is_write = is_write(dice);
         while let Some(step) = self.cache.next_step(place, is_write) {
             if let Step::Fill { frame, chunk } = step {
                 let value = chunk.map_or(Some(0), &read).ok_or("a chunk cannot be read")?;
@@ -115,7 +119,7 @@ impl Guest {
                 let Some(Logged::Flushed(answer)) = entry.clone() else { return false };
                 self.log.extend(entry);
                 self.cache.collect(&answer);
-                self.call.take_if(|_| answer.is_err());
+                self.call.take_if(|dice| answer.is_err() && is_write(*dice));
                 return answer.is_ok();
             }
         }

@@ -77,28 +77,30 @@ impl Thread {
         (self.memory_for_files().min(LARGEST_CACHE_BYTES) / CHUNK_BYTES) as usize
     }
 
-    /// Blocks until the chunk has a frame.
+    /// Blocks until the chunk has a frame. Full disks fail only an access that `needs_room` on them.
     pub(super) fn bring_in(
         &mut self,
         place: Place,
-        is_write: bool,
+        needs_room: bool,
         fx: &mut Effects,
     ) -> Outcome<()> {
-        self.try_bring_in(place, is_write, fx)?.or_else(|why| self.refuse_write(why))
+        self.try_bring_in(place, needs_room, fx)?.or_else(|why| self.refuse_write(why))
     }
 
     pub(super) fn try_bring_in(
         &mut self,
         place: Place,
-        is_write: bool,
+        needs_room: bool,
         fx: &mut Effects,
     ) -> Outcome<Result<(), NoRoom>> {
-        while let Some(step) = self.chunks().cache.next_step(place, is_write) {
+        while let Some(step) = self.chunks().cache.next_step(place, needs_room) {
             match step {
                 Step::Fill { frame, chunk } => self.fill(frame, place, chunk, fx)?,
                 Step::Flush(dirty) => self.flush(dirty, fx),
                 Step::Collect => {
-                    if let refused @ Err(_) = self.collect(fx)? {
+                    if let refused @ Err(_) = self.collect(fx)?
+                        && needs_room
+                    {
                         return Ok(refused);
                     }
                 }

@@ -23,6 +23,14 @@ use tidewater_protocol::thread_io::Effects;
 const SMALL_FILE_BYTES: u64 = 64 << 10;
 const LEAST_MEMORY_FOR_FILES_BYTES: u64 = 4 << 20;
 
+#[derive(Clone, Copy, PartialEq)]
+enum Usage {
+    Read,
+    Write,
+    /// That is how a program makes room, so it is never refused for want of any.
+    Zero,
+}
+
 /// What the call in hand has done so far.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct CallProgress {
@@ -74,7 +82,7 @@ impl Thread {
         &mut self,
         file: u64,
         range: Range<u64>,
-        is_write: bool,
+        usage: Usage,
         fx: &mut Effects,
         act: impl FnOnce(&mut Space, &Block, Range<u64>) -> Outcome<()>,
     ) -> Outcome {
@@ -84,12 +92,12 @@ impl Thread {
             len = piece.end - piece.start;
             act(&mut self.space, block, piece)?;
         } else {
-            self.bring_in(place, is_write, fx)?;
+            self.bring_in(place, usage == Usage::Write, fx)?;
             let cache = &mut self.system.chunks.as_mut().expect("the file has chunks").cache;
             act(&mut self.space, cache.memory(place).expect("it has come"), start..start + len)?;
-            cache.touch(place, is_write, start + len == CHUNK_BYTES);
+            cache.touch(place, usage != Usage::Read, start + len == CHUNK_BYTES);
         }
-        if is_write {
+        if usage != Usage::Read {
             self.io.note_changed_file();
         }
         self.chunks().call.done_bytes += len;
@@ -116,6 +124,7 @@ impl Thread {
         is_write: bool,
         fx: &mut Effects,
     ) -> Outcome {
+        let usage = if is_write { Usage::Write } else { Usage::Read };
         let outcome =
             skip(buffers, self.done_bytes()).into_iter().try_for_each(|[mut at, mut left]| {
                 while left > 0 {
@@ -126,7 +135,7 @@ impl Thread {
                         }?)
                     };
                     let offset = start + self.done_bytes();
-                    let len = self.with_piece(file, offset..offset + left, is_write, fx, copy)?;
+                    let len = self.with_piece(file, offset..offset + left, usage, fx, copy)?;
                     let contents = self.contents(file);
                     (contents.len, at, left) =
                         (contents.len.max(offset + len), at + len, left - len);
@@ -155,7 +164,7 @@ impl Thread {
                 self.chunks().cache.discard(file, whole);
                 self.tend_garbage(fx);
             } else {
-                self.with_piece(file, at..range.end, true, fx, |space, block, piece| {
+                self.with_piece(file, at..range.end, Usage::Zero, fx, |space, block, piece| {
                     space.block_mut(block)[piece.start as usize..piece.end as usize].fill(0);
                     Ok(())
                 })?;
@@ -194,7 +203,7 @@ impl Thread {
                 continue;
             }
             let mut bytes = Vec::new();
-            self.with_piece(file, at..range.end, false, fx, |space, block, piece| {
+            self.with_piece(file, at..range.end, Usage::Read, fx, |space, block, piece| {
                 bytes.extend(&space.block_mut(block)[piece.start as usize..piece.end as usize]);
                 Ok(())
             })?;

@@ -96,14 +96,6 @@ impl Thread {
                 Node::Zero if can_be_block && access.charged => {
                     self.map_shared(None, 0..len, true, fx)?
                 }
-                // A view of a far part of a large file must not bring all that is before it into memory.
-                Node::Written(file)
-                    if !access.charged
-                        && self.has_chunks(file)
-                        && offset > self.contents(file).capacity() =>
-                {
-                    None
-                }
                 Node::Written(file) if can_be_block => {
                     let part = page_range(offset, len)?;
                     self.make_resident(file, part.end, fx)?;
