@@ -145,8 +145,10 @@ fn so_does_one_that_only_prints_what_escaped() {
 
 fn fails_loudly(args: &[&str]) {
     let cluster = TestCluster::start(3);
-    let job =
-        cluster.submit(&Launch { checkpoint_every: None, ..launch(&rust("escape"), 2, args) });
+    // If both ranks rolled back with nothing printed, nobody would have seen what escaped.
+    let recovery = args.is_empty().then_some(Recovery::Thread);
+    let escaping = launch(&rust("escape"), 2, args);
+    let job = cluster.submit(&Launch { checkpoint_every: None, recovery, ..escaping });
     for (rank, node) in [(0, "node-0"), (1, "node-1")] {
         cluster.running(job);
         cluster.client().move_threads(job, node, Some(vec![rank])).unwrap();
