@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from batch import TASK, demand, expect, get, info
+from batch_jobs import TASK, demand, expect, get, info
 from rig import Cluster, until, verdict
 
 

@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from batch import (
+from batch_jobs import (
     TASK,
     demand,
     demand_each_once,

@@ -4,7 +4,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from batch import TASK, demand, demand_refusal, expect, info, most_at_once, status
+from batch_jobs import TASK, demand, demand_refusal, expect, info, most_at_once, status
 from rig import Cluster, until, verdict
 
 with Cluster(nodes=2, cpus=4, memory="600MiB") as cluster:

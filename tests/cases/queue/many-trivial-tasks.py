@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from batch import TASK, demand, demand_each_once, expect, get, status
+from batch_jobs import TASK, demand, demand_each_once, expect, get, status
 from rig import Cluster, until, verdict
 
 TASKS, NODES = map(int, sys.argv[1:3] or (4000, 4))

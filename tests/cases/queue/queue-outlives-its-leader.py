@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from batch import TASK, demand, demand_each_once, expect, info, status
+from batch_jobs import TASK, demand, demand_each_once, expect, info, status
 from rig import SCRATCH, Cluster, until, verdict
 
 TASKS = 400

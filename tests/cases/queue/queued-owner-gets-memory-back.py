@@ -4,7 +4,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from batch import TASK, demand, demand_each_once, expect, info, status
+from batch_jobs import TASK, demand, demand_each_once, expect, info, status
 from rig import Cluster, until, verdict
 
 with Cluster(nodes=3, cpus=2, memory="400MiB") as cluster:

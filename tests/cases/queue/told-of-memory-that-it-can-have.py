@@ -4,7 +4,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from batch import TASK, demand
+from batch_jobs import TASK, demand
 from rig import Cluster, verdict
 
 with Cluster(nodes=2, cpus=1, memory="400MiB") as cluster:
