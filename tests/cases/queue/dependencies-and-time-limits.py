@@ -5,7 +5,15 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from batch_jobs import TASK, demand, demand_each_once, demand_refusal, expect, info, status
+from batch_jobs import (
+    TASK,
+    demand,
+    demand_each_once,
+    demand_refusal,
+    expect,
+    info,
+    status,
+)
 from rig import Cluster, verdict
 
 with Cluster(nodes=2, cpus=1) as cluster:

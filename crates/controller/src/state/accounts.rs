@@ -7,7 +7,7 @@ use super::usage::Timeline;
 use super::{Scope, State};
 use crate::clock;
 use crate::records::{Key, Usage};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::time::Duration;
 use tidewater_model::api::{STATUS_TIMED_OUT, UsageInfo};
@@ -17,6 +17,8 @@ use tidewater_protocol::directory::Outcome;
 use tidewater_protocol::wire::control::Spent;
 
 const METER_EVERY: Duration = Duration::from_millis(100);
+/// A job that has been given a node is in its reports within this time. Any more is not counted.
+const REPORTED_WITHIN: Duration = Duration::from_millis(500);
 const SAVE_EVERY: Duration = Duration::from_secs(5);
 /// Metering takes no more than this part of the leader's time.
 const TIME_DIVISOR: u32 = 100;
@@ -68,11 +70,15 @@ impl State {
             return;
         }
         let (began, loads, uptime) = (clock::now(), self.loads(|_| true), self.uptime);
+        let seen = self.jobs_seen_running();
         let (mut to_save, mut overdue) = (Vec::new(), Vec::new());
         for (id, tally) in self.directory.jobs() {
             let job = self.jobs.get_mut(&id).expect("a running job is on record");
             let elapsed = job.unsaved.elapse(uptime);
-            if tally.living > tally.unplaced + tally.suspended {
+            let has_node = tally.living > tally.unplaced + tally.suspended;
+            if has_node && !seen.contains(&id) {
+                job.unsaved.start(uptime - elapsed.min(REPORTED_WITHIN));
+            } else if has_node {
                 let born = (tally.living - tally.unplaced - tally.suspended)
                     * job.submission.job.birth_bytes;
                 let bytes = loads.get(&id).map_or(0, |load| load.memory_bytes).max(born);
@@ -99,11 +105,18 @@ impl State {
         self.accounts.next_metering = self.now + pause;
     }
 
+    /// A thread whose node has fallen silent, or that is being restored, may not be running at all.
+    fn jobs_seen_running(&self) -> BTreeSet<JobId> {
+        let heard = self.nodes.values().filter(|node| self.now < node.heard_at + node.lease / 3);
+        let loads = heard.flat_map(|node| &node.report.jobs);
+        loads.filter(|load| load.threads > load.restoring_threads).map(|load| load.job).collect()
+    }
+
     /// The job has ended, after it had threads.
     pub(super) fn close_account(&mut self, id: JobId) {
         let uptime = self.uptime;
         let job = self.job_mut(id);
-        job.account.meter.running += job.unsaved.elapse(uptime).min(METER_EVERY);
+        job.account.meter.running += job.unsaved.elapse(uptime).min(REPORTED_WITHIN);
         job.account.sessions = Vec::new();
         job.unsaved.usage.ended_jobs = 1;
         self.save_account(id);
