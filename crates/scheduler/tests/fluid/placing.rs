@@ -272,6 +272,7 @@ fn jobs_of_a_crowd_that_are_placed_one_by_one_stay_where_they_start() {
     world.run(0.2);
     while let Some(job) = jobs.pop() {
         place(&mut world, job).unwrap();
+        assert!(world.nodes_of(job).len() < 100, "{:?}", world.counts(job));
         world.run(0.1);
     }
     world.run(10.0);
