@@ -109,11 +109,17 @@ pub fn await_repair(campaign: &Campaign, damaged: &[Damage]) -> Result<bool> {
             .or(joining)
             .map(|it| format!("{it} has caught up"))
     };
+    let files_are_safe = || {
+        let is_safe = damaged.is_empty() || client.health().is_ok_and(|it| it.output.at_risk == 0);
+        (!is_safe).then(|| "all files have two copies".into())
+    };
     if !wait(audit, &mut threads_are_safe)? || !wait(audit, heads_are_whole)? {
         return Ok(false);
     }
     thread::sleep(REST);
-    Ok(wait(audit, threads_are_safe)? && wait(audit, heads_are_whole)?)
+    Ok(wait(audit, threads_are_safe)?
+        && wait(audit, heads_are_whole)?
+        && wait(audit, files_are_safe)?)
 }
 
 /// Waits until nothing is `awaited`, and returns whether that came about.

@@ -175,6 +175,20 @@ impl<'a> Clients<'a> {
             })?;
             let outputs = outputs.into_iter().collect();
             recorder.note(Event::Listed { job: job.id.to_string(), key: job.name, outputs });
+            for file in client.files(job.id)? {
+                let copy = tempfile::NamedTempFile::new()?;
+                let fetched = client.download(job.id, &file, copy.path());
+                let bytes = std::fs::read(copy)?;
+                let words = (0..)
+                    .step_by(8)
+                    .zip(bytes.as_chunks().0.iter().map(|it| u64::from_le_bytes(*it)));
+                let words =
+                    fetched.map(|()| words.filter(|(_, word)| *word != 0).take(64).collect());
+                recorder.note(Event::Fetched {
+                    job: job.id.to_string(),
+                    words: words.map_err(|it| it.to_string()),
+                });
+            }
         }
         for tenant in client.tenants()? {
             let (threads, memory_bytes) = (tenant.threads, tenant.memory_bytes);

@@ -54,6 +54,11 @@ pub enum Event {
     Suspended {
         job: String,
     },
+    /// At the very end: the offset and value of each word of a job's file that is not zero, or why it cannot be had.
+    Fetched {
+        job: String,
+        words: Result<Vec<(u64, u64)>, String>,
+    },
     /// At the very end: a job in the list, and a hash of each thread's output read afresh.
     Listed {
         job: String,

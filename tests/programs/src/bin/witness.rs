@@ -11,8 +11,13 @@
 //! step N BEFORE AFTER     sent TO VALUE       got FROM VALUE      torn WHAT
 //! spawned ID SEED         joined ID VALUE     child SEED VALUE    homes ADDRESS…      done
 //! ```
+//!
+//! Rank 2 also keeps rewriting a sparse file that is too large for an armed build's memory, and leaves it behind. Each
+//! MiB of it then begins with the state that `filed VALUE` gives.
 
+use std::fs::File;
 use std::hint::black_box;
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
 use test_programs::{arg, mix, pattern};
@@ -24,6 +29,7 @@ const PAGE_WORDS: usize = 512;
 /// This rank's heap is large enough for huge pages.
 const LARGE_RANK: u64 = 4;
 const LARGE_PAGES: usize = 4700;
+const FILE_MIB: usize = 8;
 /// The beacon's unit of time is 2^14 cycles. A stint lasts under 2^15 of those, about 0.2 s.
 const UNIT_BITS: u32 = 14;
 const STINT_UNITS: u64 = 1 << 15;
@@ -88,6 +94,8 @@ struct Talker {
     state: u64,
     heap: Vec<u64>,
     versions: Vec<u64>,
+    /// What each MiB of the file begins with.
+    filed: [u64; FILE_MIB],
     child: Option<JoinHandle<u64>>,
     /// The beacons of the ranks that have sent their last message.
     homes: Vec<u64>,
@@ -108,6 +116,9 @@ impl Talker {
         self.stir(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64);
         let dice = self.stir(rand::random());
         self.rewrite_heap();
+        if rank() == 2 && step.is_multiple_of(3) {
+            self.rewrite_file((dice >> 24) as usize % FILE_MIB);
+        }
         self.send(dice % size());
         while let Some((from, bytes)) = tidewater::recv_timeout(Duration::from_millis(10)) {
             self.take(from, &bytes);
@@ -152,6 +163,23 @@ impl Talker {
         }
     }
 
+    fn rewrite_file(&mut self, mib: usize) {
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open("file")
+            .unwrap();
+        let (at, mut found) = ((mib as u64) << 20, [0; 8]);
+        file.set_len((FILE_MIB as u64) << 20).unwrap();
+        file.read_exact_at(&mut found, at).unwrap();
+        if u64::from_le_bytes(found) != std::mem::replace(&mut self.filed[mib], self.state) {
+            println!("torn file {mib}");
+        }
+        file.write_all_at(&self.state.to_le_bytes(), at).unwrap();
+    }
+
     fn send(&mut self, to: u64) {
         let value = self.stir(to) >> 1;
         tidewater::send(peer(to), &[&value.to_le_bytes()[..], &padding(value)].concat());
@@ -193,6 +221,10 @@ impl Talker {
             (1..size()).for_each(|to| tidewater::send(peer(to), &[]));
         } else if !self.dismissed {
             tidewater::recv_from(peer(0));
+        }
+        if rank() == 2 {
+            (0..FILE_MIB).for_each(|mib| self.rewrite_file(mib));
+            println!("filed {}", self.state);
         }
         println!("done");
     }
@@ -288,8 +320,15 @@ fn main() {
         }
         let pages = if rank() == LARGE_RANK { LARGE_PAGES } else { 32 << (rank() % 4 * 2) };
         let (heap, versions) = (vec![1; pages * PAGE_WORDS], vec![1; pages]);
-        let mut talker =
-            Talker { state: 0, heap, versions, child: None, homes: Vec::new(), dismissed: false };
+        let mut talker = Talker {
+            state: 0,
+            heap,
+            versions,
+            filed: [0; _],
+            child: None,
+            homes: Vec::new(),
+            dismissed: false,
+        };
         (1..=arg(2)).for_each(|step| talker.step(step));
         talker.finish();
     })

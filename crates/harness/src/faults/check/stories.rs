@@ -7,6 +7,9 @@ use super::{Outputs, Promise, Verdict, lines};
 use crate::faults::history::{Entry, Event, Role};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// As in the witness.
+const FILE_MIB: u64 = 8;
+
 /// The state that each job's rank printed after each step.
 pub type States<'a> = BTreeMap<(&'a str, u64, u64), u64>;
 
@@ -18,16 +21,21 @@ struct Story {
     /// By the child's id: its seed and its result, as the parent has them and as the child does.
     parents: BTreeMap<u64, Vec<u64>>,
     children: BTreeMap<u64, Vec<u64>>,
+    /// What each MiB of its file should begin with.
+    filed: Option<u64>,
     done: u64,
 }
 
 pub fn check<'a>(history: &'a [Entry], outputs: &Outputs, verdict: &mut Verdict) -> States<'a> {
     let (mut talkers, mut succeeded) = (BTreeMap::new(), BTreeSet::new());
+    let mut fetched = BTreeMap::new();
     for entry in history {
         match &entry.event {
             Event::Submitted { role: Role::Talker, job: Some(job), ranks, .. } => {
                 talkers.insert(&job[..], *ranks);
             }
+            Event::Listed { job, .. } => drop(fetched.insert(&job[..], None)),
+            Event::Fetched { job, words } => drop(fetched.insert(&job[..], Some(words))),
             Event::Ended { job, succeeded: true, .. } => drop(succeeded.insert(&job[..])),
             _ => {}
         }
@@ -38,6 +46,12 @@ pub fn check<'a>(history: &'a [Entry], outputs: &Outputs, verdict: &mut Verdict)
         for (&thread, text) in outputs.get(job).into_iter().flatten() {
             let chain = story.hear(&format!("{job}/{thread}"), thread, text, verdict);
             states.extend((1..).zip(chain).map(|(step, state)| ((job, thread, step), state)));
+        }
+        if let Some((value, &words)) = story.filed.zip(fetched.get(job)) {
+            let right = Ok(Vec::from_iter((0..FILE_MIB).map(|mib| (mib << 20, value))));
+            verdict.judge(Promise::OutputOnce, "large files", words == Some(&right), || {
+                format!("the file of {job} has {words:?}, and not {value} in each MiB")
+            });
         }
         story.fits_together(job, ranks, succeeded.contains(job), verdict);
     }
@@ -72,6 +86,7 @@ impl Story {
                     let gapless = homes.is_sorted_by(|a, b| a < b) && homes.windows(2).all(is_next);
                     verdict.judge(Promise::NoLeaks, "address surveys", gapless, said);
                 }
+                ("filed", &[value]) => self.filed = Some(value),
                 ("done", []) => self.done += 1,
                 ("torn", _) => {
                     let is_mail = words.contains(&"message");
