@@ -1,6 +1,6 @@
 # The independent audit
 
-Sixteen audits are recorded here; [the sixteenth](#a-sixteenth-independent-audit) is the latest. Nothing went wrong in its recorded loads. It found six bugs in other ways, and two tests that had been eased.
+Seventeen audits are recorded here; [the seventeenth](#a-seventeenth-independent-audit) is the latest. No answer was wrong under its faults. It found six bugs, one of which lost files.
 Older entries call a finding open as of their own time. [CHECKLIST.md](../tests/audit/CHECKLIST.md) has the list of promises, with the latest verdicts.
 
 The first auditor wrote none of Tidewater and read none of its code, tests or journal: only the design, the
@@ -812,3 +812,50 @@ These guesses were wrong: that mail to an ended inline child piles up, that `sen
 | `known_issue_every_random_load_is_shared_fairly` | The same, but seeds 3 and 7 now miss in place of 10 and 11. |
 
 **Checked,** some only in part: rows 3 to 5, 8, 44, 74, 92 and 100 to 108. Plans and leases outside the leader's lock, and the start template, were only read and run under those loads.
+
+## A seventeenth independent audit
+
+A seventeenth auditor, who had written none of Tidewater, aimed for half an hour at large files, publishing, huge pages, births as parts of a cut, the queue and inputs by URL.
+It used debug builds on crowded cores, with the nodes' folders on a tmpfs, so it says nothing about losses of power. It made no partitions or pauses.
+
+| load | met | result |
+|---|---|---|
+| 18 jobs that use large files from processes, OS threads, handlers and mappings | in eight of them, 50 moves, suspensions, crashes, wiped disks and lost controllers | all as a native run |
+| 5 jobs with rotten, misplaced or missing chunks | damage to one copy, or to both | right with one, and a clear failure with both |
+| 4 ranks of 80 MB in huge pages, with shifting hot parts | 98 requests for a move, 16 suspensions, 49 crashes | no wrong page |
+| 13 young rings that had just come to recover as a whole, 11 with ranks that had no checkpoint | crashes, wiped disks, drains, suspensions, cancels and a rival for the quota | one history in output, mail and files |
+| 648 tasks in chained arrays, most of which publish | 11 crashes, wiped disks and failovers | each once, with nothing left reserved |
+| 12 pairs of jobs | rot in the program or the input between them | right |
+
+### Findings
+
+80. **An array's tasks published over each other, with status 0,** if a name was changed, as `.git` is, or looked like another's suffix. Only the unchanged name was held for the first task.
+81. **A read failed with `EDQUOT`,** if it was the first call to hear that a chunk had been refused. A plain `fread` loop saw 32 of 80 MiB (`files/full-storage-fails-a-read.py`).
+82. **So did shortening a file,** so a program could not make room that way (`files/full-storage-fails-a-truncation.py`).
+83. **An array whose input was missing when it started hung at its second task,** and gave no reason (`stores/array-misses-its-input.py`).
+84. **A read-only shared view of a far part of a large file went stale,** with a notice. The documents admit that, but it was right before files had chunks (`files/far-view-goes-stale.py`).
+85. **`--time` counted the time until a dead node was noticed.** A job that never ran ended with status 124 (`queue/time-limit-runs-on-dead-nodes.py`).
+
+All but 83 have been fixed. With fixes for the first five, three more jobs with large files and 616 more tasks met 24 moves and faults. All were right, but one task of one second left no line or file, which led to the sixth.
+
+A job that writes until `EDQUOT` and then exits delivers none of that file, since what it still has in memory passes the limit. It fails, and says so.
+
+These guesses were wrong: that a handler or another OS thread disturbs a blocked write's progress, that `execve` loses the cache of chunks, and that a rank which goes back to its birth lacks the memory that it had freed.
+
+### Tests that their authors had changed
+
+| test | verdict |
+|---|---|
+| the cases in `promises` whose programs now map their large file | As strict for files in memory, but they no longer try the default, which is chunks. So the eleven were also run unchanged. Ten passed, and one could not tell, since it waits for 64 MiB of memory. |
+| `control/jobs.c`, likewise | As strict, by reading: its cases need the bytes to reach the controllers. |
+| `a_job_beyond_what_the_cluster_can_hold_is_refused_whatever_its_quota` | A job that fits alone now waits, as the changelog says. It still demands that nothing is overcommitted. |
+| `a_new_leader_has_all_that_the_last_one_confirmed` | As strict. It leaves out only two new fields. |
+| `a_thread_that_takes_over_its_worker_can_still_do_nothing` | It allows four more descriptors, all of them the worker's own poller's. |
+| the fault campaign and its witness | Stricter, with a large heap, a large file and a promise about tasks. After a lost disk it also waits for files' copies, as the fault model allows. Its load has one more tenant, so an old seed no longer repeats an old run exactly. |
+| the harness's reports from remote nodes | **Changed in meaning.** Capacity is now measured, as on one machine, but from the nodes' own reports. Shares on a cluster cannot be compared with earlier ones. |
+| `written_files_stop_at_the_tenants_memory_and_then_at_its_storage` | As strict. It still demands the memory's refusal, under a smaller quota, and now the storage's too. |
+| `a_program_that_escapes_the_log_fails_loudly_when_it_is_replayed` | As strict. It now asks for the recovery in which the escape can be seen, and its twin that prints keeps the default. |
+| the dashboard's test; the simulator's seeds; the suite's excuses | Stricter. |
+| the rest | Only new fields, new tests or another library. |
+
+**Checked,** some only in part: rows 104 and 109 to 118. The dashboard's test was only read.
