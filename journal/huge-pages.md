@@ -34,6 +34,9 @@ A mapped input settled at 266 to 334 ns after 8 s, against 242 to 274. Random up
 A thread that writes one page in each span of 48 MiB sends 0.21 MiB for a checkpoint, and sent 0.02 MiB for a warm move. The price is that it has
 small pages from each such write until its next checkpoint. A dense writer still takes a fault for each small page after a checkpoint.
 
+A clean span is unprotected while it is promoted, so a scan at that moment finds all 2 MiB of it written. One warm move sent 2.02 MiB for that.
+Making scans wait for promotions would lengthen pauses, so it was left.
+
 ## Two traps in the kernel
 
 - Freeing part of a huge page frees nothing until memory is short, and the rest counts for no process. So the worker splits it at once, with `MADV_COLD`.
