@@ -39,6 +39,33 @@ No function has 3% of the session. The cost is in wake-ups with cold caches, so 
 | Scans leave hot pages unprotected until the next pass, and a checkpoint's first scan protects none. | Moving 512 MiB, of which 64 are hot, cost 11.1 and 11.6 faults for each hot page, and now 3.1. That is one for the offer and one for each pass. A checkpoint that pre-copies still costs two. |
 | A new journal is dropped from the page cache, where it lay in large folios. | In a bare loop a synced append took 333 and 383 µs of CPU, and then 285 and 303. Direct I/O took 276 and 291, which was not worth a second path. |
 | Timed checkpoints come due in 32 steps a period, and buffers are used again. | Not measured apart. With the first two changes and that to scans, the nodes went from 0.57 CPUs to 0.53, which is within the noise. |
+| Threads that only compute, and wait over a second for a turn, have their appends gathered for up to 250 ms. | Not shown. The one trial, on crowded cores, was all noise. |
+
+## All of them together
+
+b9a1e0a9 and 510e01c3 ran in turn, once each, on 32 cores with one disk. Both have huge pages. The scenarios were cut to a spike of 20 s at 75 s, in a cycle of 50 s, which overstates `overhead`.
+
+| | `spike`, before | after | `spike-cores`, before | after |
+|---|---|---|---|---|
+| `overhead` | 0.136 | 0.111 | 0.104 | 0.081 |
+| the same, in the 15 s before the spike | 0.089 | 0.060 | 0.065 | 0.048 |
+| `packed_s` | 2.0 | 1.9 | 3.8 | 2.2 |
+| `working_s` | 2.3 | 4.6 | 4.1 | 2.2 |
+| `regrow_s` | 6.3 | 5.5 | 12.4 | 2.7 |
+| pauses in the handover, p50 and p99, ms | 67, 339 | 30, 115 | 28, 191 | 24, 129 |
+| in the regrowth | 502, 3,528 | 201, 2,618 | 153, 5,055 | 181, 7,081 |
+| `useful_work` | 0.80 | 0.78 | 0.80 | 0.68 |
+| `net_error` | 0.083 | 0.046 | 0.113 | 0.280 |
+| `bystander_p99_ms` | 4.1 | 3.9 | 3.6 | 3.5 |
+
+In the last column the borrower used 6.6 CPUs before the spike, and not 17, which spoils its `useful_work` and `net_error` and flatters its `overhead`. Its first checkpoint probably outlasted the shortened warm-up. That was not confirmed.
+
+**The targets for `overhead`, `useful_work` and pauses are missed.**
+
+- With nothing moving, the overhead is already about the target. Most of it is synced appends, which cost about 0.3 ms of CPU on each replica in a bare loop.
+- The regrowth's pauses are waits for pages, on the one disk that all the nodes share. On an empty node, threads that park let the next ones run and park, as below. Skipping the preload may have lengthened these in `spike-cores`.
+  Not tried: bounding a worker's parked threads, and having the destination refuse moves that balance while that many wait.
+- Freezes are still not batched, and nothing was done for the CPU of a tiny move or of a start.
 
 ## What failed
 
