@@ -21,6 +21,16 @@ Only the chosen designs were built. The others were rejected by argument.
 | Shared folders | `cap-std`, which resolves each path beneath the folder as it opens it. | `object_store`'s backend follows links anywhere. Checking a path first is a race. |
 | A store that is down | The job waits, and says why. | A time limit would throw away 39 hours for an outage of minutes. |
 
+## Publishing
+
+| question | chosen | rejected |
+|---|---|---|
+| When? | Once the job has succeeded, and before its end is recorded. | At a thread's exit, a file may still be voided, and names are not yet settled. Uploading as it is written cannot be read back, as `samtools index` needs. |
+| Who? | The leader cuts the parts, and draws a node for each. A node's death costs one part. | One node for each file has one link, and starts again when it dies. |
+| Once? | Each object carries its job's id, which a repeat looks for first. | A conditional write would refuse to replace an earlier run's file, and not all servers have it. |
+| Unfinished files in a folder | Random names, in a folder of the job's that is removed at the end. | With one fixed name for each file, a delayed rename could publish another attempt's half. |
+| A refusal | The job fails, and its files can be fetched. The folder is tried at submission too. | Waiting cannot help, since the credentials are fixed. |
+
 ## What real servers do
 
 - rclone 1.73 answers a request for a range with 200, which `object_store` refuses, and ignores `If-Match`. So a reply with a `Content-Range` counts as partial, and

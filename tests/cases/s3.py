@@ -11,6 +11,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 from ports import claim_ports
@@ -93,8 +94,8 @@ class Proxy:
 
     def _relay(self, client: socket.socket) -> None:
         head = ""
-        try:
-            with client, socket.create_connection(("127.0.0.1", self._server_port)) as server:
+        with suppress(OSError), client, socket.create_connection(("127.0.0.1", self._server_port)) as server:
+            with suppress(OSError):
                 while data := (source := select.select([client, server], [], [])[0][0]).recv(1 << 18):
                     if source is server and not self.on_reply(head, data):
                         return
@@ -108,5 +109,6 @@ class Proxy:
                                 pass
                             return
                     (client if source is server else server).sendall(data)
-        except OSError:
-            pass
+            # The server may have acted for a client that has died.
+            server.settimeout(2)
+            self.on_reply(head, server.recv(1 << 18))

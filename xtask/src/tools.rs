@@ -5,7 +5,7 @@ use anyhow::{Context, Result};
 use std::{env, ffi::OsString, fs, path::PathBuf, process::Command};
 
 /// A program or a file that some tests are skipped without, and the Debian package that has it.
-const PACKAGES: [(&str, &str); 16] = [
+const PACKAGES: [(&str, &str); 17] = [
     ("chromium", "chromium"),
     ("bwa", "bwa"),
     ("curl", "curl"),
@@ -19,6 +19,7 @@ const PACKAGES: [(&str, &str); 16] = [
     ("perl", "perl"),
     ("python3", "python3"),
     ("samtools", "samtools"),
+    ("snakemake", "snakemake"),
     ("unshare", "util-linux"),
     ("/usr/include/fftw3.h", "libfftw3-dev"),
     ("/usr/include/x86_64-linux-gnu/openmpi/mpi.h", "libopenmpi-dev"),

@@ -4,7 +4,6 @@
 //! No link inside the output folder is followed. A file that cannot be copied costs no other.
 //! Nothing gets a permission that the user's umask withholds, or a set-id bit.
 
-use crate::local_names::{LocalNames, with_suffix};
 use crate::own_folders::OwnFolders;
 use crate::show;
 use anyhow::{Context, Result, ensure};
@@ -16,6 +15,7 @@ use tempfile::TempPath;
 use tidewater_client::{Client, Error};
 use tidewater_model::JobRef;
 use tidewater_model::api::{JobInfo, OutputFile};
+use tidewater_model::output_names::{OutputNames, with_suffix};
 
 /// Copies the job's files into `dir`, and adds each one's path to `paths`. Where threads chose the
 /// same name, the lowest keeps it and the others get `NAME.thread-ID`, or in an array `NAME.task-INDEX`.
@@ -63,7 +63,7 @@ struct Fetch<'a> {
     job: JobRef,
     dir: &'a Path,
     overwrite: bool,
-    names: LocalNames,
+    names: OutputNames,
     folders: OwnFolders,
 }
 
@@ -77,11 +77,10 @@ impl Fetch<'_> {
     fn file(&mut self, file: &OutputFile) -> Result<Placed> {
         // The `.` leads through the output folder itself, which may be a link.
         let is_users = |folder: &Path| self.folders.is_users(&self.dir.join(".").join(folder));
-        let author = match (file.task.filter(|_| self.job.task.is_none()), file.thread) {
-            (None, thread) => format!("thread-{thread}"),
-            (Some(task), 0) => format!("task-{task}"),
-            (Some(task), thread) => format!("task-{task}.thread-{thread}"),
-        };
+        let author = tidewater_model::output_names::author(
+            file.task.filter(|_| self.job.task.is_none()),
+            file.thread,
+        );
         let parts = self.names.choose(&file.name, &author, is_users);
         let parts = parts.context("its name leads out of the folder")?;
         let (name, folders) = parts.split_last().expect("a path has a part");

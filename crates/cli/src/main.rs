@@ -15,7 +15,6 @@ mod follow;
 mod health;
 mod jobs;
 mod listings;
-mod local_names;
 mod own_folders;
 mod private_cluster;
 mod run;

@@ -60,6 +60,9 @@ pub struct Args {
     /// Nodes fetch s3://BUCKET/KEY and file:///SHARED/PATH as they are read, and a folder's URL ends in /
     #[arg(long = "input", value_name = "PATH|URL")]
     inputs: Vec<PathBuf>,
+    /// Publish the job's files in this folder, s3://BUCKET/PREFIX or file:///SHARED/PATH, once it has succeeded
+    #[arg(long, value_name = "URL")]
+    output: Option<Url>,
     /// Another command to ship, with its libraries, and put on the job's PATH; may be repeated
     #[arg(long, value_name = "COMMAND")]
     with: Vec<PathBuf>,
@@ -147,6 +150,7 @@ impl Args {
             Some(cluster) => cluster.client.clone(),
             None => crate::connect()?,
         };
+        let publishes = self.output.is_some();
         let launch = Launch {
             program: self.program,
             with: self.with,
@@ -156,6 +160,7 @@ impl Args {
             env: Vec::from_iter(BTreeMap::from_iter(self.env)),
             inputs: self.inputs,
             remote_inputs,
+            output: self.output,
             s3: None,
             ranks: self.threads,
             tenant: self.tenant,
@@ -190,8 +195,18 @@ impl Args {
         admitted.send(job)?;
 
         let printer = follow::Printer::new(&submitted, self.label, None);
-        let collected =
-            collect(&attached, job, printer, &canceller, &self.output_dir, self.overwrite);
+        // Files that were meant for a store may be too large for this machine, but a private cluster is about to go.
+        let wants_files =
+            |ended: &JobInfo| !publishes || private.is_some() && ended.exit_status != Some(0);
+        let collected = collect(
+            &attached,
+            job,
+            printer,
+            &canceller,
+            &self.output_dir,
+            self.overwrite,
+            wants_files,
+        );
         let (ended, printed) =
             collected.inspect_err(|_| private.iter_mut().for_each(PrivateCluster::keep_folder))?;
         if let Err(missing) = fetch::check_complete(&ended) {
@@ -227,6 +242,7 @@ fn collect(
     canceller: &Canceller,
     dir: &Path,
     overwrite: bool,
+    wants_files: impl Fn(&JobInfo) -> bool,
 ) -> Result<(JobInfo, Result<()>)> {
     let lost =
         || format!("lost touch with job {job}, which carries on; try `tidewater wait {job}`");
@@ -237,8 +253,13 @@ fn collect(
         Err(error) => return Err(error).with_context(lost),
     }
     let ended = client.wait(job).with_context(lost)?;
-    fetch::files(client, job.into(), dir, overwrite, &mut Vec::new())
-        .with_context(|| format!("cannot fetch the job's files; try `tidewater fetch {job}`"))?;
+    if wants_files(&ended) {
+        fetch::files(client, job.into(), dir, overwrite, &mut Vec::new()).with_context(|| {
+            format!("cannot fetch the job's files; try `tidewater fetch {job}`")
+        })?;
+    } else if ended.exit_status != Some(0) {
+        show::note(format_args!("`tidewater fetch {job}` gets the files that were not published"));
+    }
     Ok((ended, printed))
 }
 

@@ -48,6 +48,8 @@ pub struct Launch {
     pub inputs: Vec<PathBuf>,
     /// More of them, which nodes fetch as they are read.
     pub remote_inputs: Vec<Url>,
+    /// The folder in which its files are published.
+    pub output: Option<Url>,
     /// By default, as the `AWS_` variables say.
     pub s3: Option<S3Config>,
     pub ranks: u64,
@@ -79,6 +81,7 @@ impl Launch {
             env: Vec::new(),
             inputs: Vec::new(),
             remote_inputs: Vec::new(),
+            output: None,
             s3: None,
             ranks: 1,
             tenant: None,
@@ -113,7 +116,7 @@ impl Launch {
         let inputs = BTreeSet::from_iter(named)
             .into_iter()
             .map(|(name, url)| InputUrl { name: name.clone(), url: url.clone() });
-        let mut stores = Stores { inputs: inputs.collect(), s3: None };
+        let mut stores = Stores { inputs: inputs.collect(), output: self.output.clone(), s3: None };
         if stores.urls().any(|url| url.bucket().is_some()) {
             stores.s3 = Some(self.s3.clone().map_or_else(crate::s3::s3_config_from_env, Ok)?);
         }

@@ -5,7 +5,7 @@ mod stores;
 mod submission;
 
 pub use accounts::{Account, TaskEnd, Usage};
-pub use stores::JobStores;
+pub use stores::{JobStores, Publication};
 pub use submission::{Submission, Terms};
 
 use crate::state::TokenHash;
@@ -65,6 +65,8 @@ pub enum Key {
     Usage(TenantId, u64),
     /// [`JobStores`]
     Stores(JobId),
+    /// [`Publication`]
+    Publication(JobId),
     /// `chunks::Volume`
     Volume(u64),
 }
@@ -220,6 +222,7 @@ fn released_format() {
         .extensible::<Vec<(u32, TaskEnd)>>("Tasks")
         .extensible::<Usage>("Usage")
         .extensible::<JobStores>("Stores")
+        .extensible::<Publication>("Publication")
         .extensible::<tidewater_protocol::chunks::Volume>("Volume")
         .keys::<Key>("key")
         .assert_reads_released("catalog");

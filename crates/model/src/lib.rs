@@ -3,6 +3,7 @@
 pub mod api;
 pub mod image;
 pub mod objects;
+pub mod output_names;
 pub mod pack;
 pub mod stored;
 pub mod units;

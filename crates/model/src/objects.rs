@@ -15,6 +15,9 @@ pub const MOST_REMOTE_INPUTS: usize = 10_000;
 pub struct Stores {
     #[serde(default)]
     pub inputs: Vec<InputUrl>,
+    /// The folder in which its files are published, if it succeeds.
+    #[schema(value_type = Option<String>)]
+    pub output: Option<Url>,
     /// Needed if any URL is in S3.
     pub s3: Option<S3Config>,
 }
@@ -78,6 +81,13 @@ pub struct Access {
     pub s3: Option<S3Config>,
 }
 
+/// Who publishes files in a folder. Writers with one tag write the same bytes to each file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Writer {
+    pub tag: String,
+    pub folder: Url,
+}
+
 /// One version of an object.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Object {
@@ -108,7 +118,7 @@ pub enum StoreError {
 
 impl Stores {
     pub fn urls(&self) -> impl Iterator<Item = &Url> {
-        self.inputs.iter().map(|input| &input.url)
+        self.inputs.iter().map(|input| &input.url).chain(&self.output)
     }
 }
 

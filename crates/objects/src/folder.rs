@@ -9,9 +9,9 @@ use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::{fs::File, ops::Range};
-use tidewater_model::objects::{Object, StoreError, Url};
+use tidewater_model::objects::{Object, StoreError, Url, Writer};
 
-/// An upload's name, until it is complete, is a hash between these.
+/// A writer's unfinished files lie in a folder that is named by its tag between these.
 const PARTIAL: [&str; 2] = [".tidewater-", ".partial"];
 
 #[derive(Clone)]
@@ -81,22 +81,30 @@ impl SharedFile {
         read.and(Ok(bytes))
     }
 
-    pub fn put(&self, tag: String, contents: Vec<Bytes>) -> io::Result<()> {
-        let upload = self.begin(tag)?;
+    fn staging_path(&self, writer: &Writer) -> PathBuf {
+        self.path_of(&writer.folder).join(PARTIAL.join(&writer.tag))
+    }
+
+    pub fn prepare(&self, writer: Writer) -> io::Result<()> {
+        self.open_root()?.create_dir_all(self.staging_path(&writer))
+    }
+
+    /// An attempt that has been delayed can publish nothing after this.
+    pub fn clean_up(&self, writer: Writer) -> io::Result<()> {
+        self.open_root()?.remove_dir_all(self.staging_path(&writer))
+    }
+
+    pub fn put(&self, writer: Writer, contents: Vec<Bytes>) -> io::Result<()> {
+        let upload = self.begin(writer)?;
         self.put_part(upload.clone(), 0, 0, contents)?;
         self.complete(upload, Vec::new())
     }
 
-    /// A repeat finds the same partial file, so a crash leaves none behind.
-    pub fn begin(&self, tag: String) -> io::Result<String> {
-        let (root, partial) = (self.open_root()?, self.partial_path(&tag));
-        root.create_dir_all(partial.parent().expect("it has a name"))?;
-        open(&root, &partial, OpenOptions::new().write(true).create(true)).and(Ok(tag))
-    }
-
-    fn partial_path(&self, upload: &str) -> PathBuf {
-        let hash = blake3::hash(format!("{upload} {}", self.url).as_bytes()).to_hex();
-        self.path_of(&self.url).with_file_name(PARTIAL.join(&hash[..32]))
+    /// An upload's id is its path. No two share one, or the first to finish could publish the other's half.
+    pub fn begin(&self, writer: Writer) -> io::Result<String> {
+        let path = self.staging_path(&writer).join(format!("{:032x}", rand::random::<u128>()));
+        open(&self.open_root()?, &path, OpenOptions::new().write(true).create_new(true))?;
+        Ok(path.display().to_string())
     }
 
     pub fn put_part(
@@ -106,8 +114,7 @@ impl SharedFile {
         offset: u64,
         contents: Vec<Bytes>,
     ) -> io::Result<String> {
-        let partial = self.partial_path(&upload);
-        let mut file = open(&self.open_root()?, &partial, OpenOptions::new().write(true))?;
+        let mut file = open(&self.open_root()?, upload.as_ref(), OpenOptions::new().write(true))?;
         file.seek(SeekFrom::Start(offset))?;
         contents.iter().try_for_each(|piece| file.write_all(piece))?;
         file.sync_all().and(Ok(String::new()))
@@ -115,13 +122,14 @@ impl SharedFile {
 
     pub fn complete(&self, upload: String, _parts: Vec<String>) -> io::Result<()> {
         let (root, path) = (self.open_root()?, self.path_of(&self.url));
-        root.rename(self.partial_path(&upload), &root, &path)?;
+        root.create_dir_all(path.parent().expect("it has a name"))?;
+        root.rename(upload, &root, &path)?;
         let mut folders = path.ancestors().skip(1).filter(|it| !it.as_os_str().is_empty());
         folders.try_for_each(|folder| root.open(folder)?.sync_all())
     }
 
     pub fn abort(&self, upload: String) -> io::Result<()> {
-        self.open_root()?.remove_file(self.partial_path(&upload))
+        self.open_root()?.remove_file(upload)
     }
 
     pub fn explain(&self, error: io::Error) -> StoreError {
@@ -141,7 +149,7 @@ impl SharedFile {
 fn is_lasting(error: &io::Error) -> bool {
     use ErrorKind::{AlreadyExists, FileTooLarge, InvalidFilename, InvalidInput, IsADirectory};
     use ErrorKind::{NotADirectory, PermissionDenied, ReadOnlyFilesystem};
-    matches!(error.raw_os_error(), Some(libc::ELOOP | libc::ENXIO))
+    matches!(error.raw_os_error(), Some(libc::ELOOP | libc::ENXIO | libc::EXDEV))
         || matches!(error.kind(), AlreadyExists | FileTooLarge | InvalidFilename | InvalidInput)
         || matches!(
             error.kind(),

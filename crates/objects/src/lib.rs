@@ -20,7 +20,7 @@ use folder::SharedFile;
 use s3::S3Object;
 use std::ops::Range;
 use std::time::Duration;
-use tidewater_model::objects::{Access, AllowedStore, Object, StoreError, Url};
+use tidewater_model::objects::{Access, AllowedStore, Object, StoreError, Url, Writer};
 
 type Result<T> = std::result::Result<T, StoreError>;
 
@@ -82,22 +82,35 @@ impl Location {
         })
     }
 
-    /// Publishes a small file. Writers with one `tag` must write the same bytes to a file.
-    pub async fn put(&self, tag: String, contents: Vec<Bytes>) -> Result<()> {
-        dispatch!(self.put(tag, contents))
+    /// Must be done to a writer's folder before it writes there. It fails if that is not allowed.
+    pub async fn prepare(&self, writer: Writer) -> Result<()> {
+        dispatch!(self.prepare(writer))
     }
 
-    /// Whether a writer with this tag is known to have published the file.
-    pub async fn is_published(&self, tag: String) -> Result<bool> {
+    /// Undoes [`Self::prepare`].
+    pub async fn clean_up(&self, writer: Writer) -> Result<()> {
         match &self.0 {
-            Backend::S3(object) => object.is_published(tag).await,
+            Backend::S3(_) => Ok(()),
+            Backend::Folder(folder) => on_thread(folder, |it| it.clean_up(writer)).await,
+        }
+    }
+
+    /// Publishes a small file.
+    pub async fn put(&self, writer: Writer, contents: Vec<Bytes>) -> Result<()> {
+        dispatch!(self.put(writer, contents))
+    }
+
+    /// Whether this writer is known to have published the file.
+    pub async fn is_published(&self, writer: Writer) -> Result<bool> {
+        match &self.0 {
+            Backend::S3(object) => object.is_published(writer).await,
             Backend::Folder(_) => Ok(false),
         }
     }
 
     /// Begins an upload in parts, and returns its id. Any node can carry it on.
-    pub async fn begin(&self, tag: String) -> Result<String> {
-        dispatch!(self.begin(tag))
+    pub async fn begin(&self, writer: Writer) -> Result<String> {
+        dispatch!(self.begin(writer))
     }
 
     /// Stores the `nth` part, which begins at `offset`, and returns its ETag.

@@ -13,7 +13,7 @@ use object_store::{
 use std::collections::BTreeSet;
 use std::error::Error;
 use std::{ops::Range, sync::Arc};
-use tidewater_model::objects::{Object, S3Config, StoreError, Url};
+use tidewater_model::objects::{Object, S3Config, StoreError, Url, Writer};
 
 /// Says which job published an object.
 const TAG: Attribute = Attribute::Metadata(std::borrow::Cow::Borrowed("tidewater-job"));
@@ -99,23 +99,31 @@ impl S3Object {
         if left_bytes == 0 { Ok(()) } else { Err(wrong()) }
     }
 
-    pub async fn put(&self, tag: String, contents: Vec<Bytes>) -> Result<()> {
-        let (payload, options) = (contents.into_iter().collect(), tagged(tag).into());
+    /// An upload that is aborted leaves nothing.
+    pub async fn prepare(&self, writer: Writer) -> Result<()> {
+        let key = self.key.clone().join(writer.tag);
+        let upload = self.explained(self.bucket.create_multipart(&key).await)?;
+        _ = self.bucket.abort_multipart(&key, &upload).await;
+        Ok(())
+    }
+
+    pub async fn put(&self, writer: Writer, contents: Vec<Bytes>) -> Result<()> {
+        let (payload, options) = (contents.into_iter().collect(), tagged(writer).into());
         self.explained(self.bucket.put_opts(&self.key, payload, options).await).map(drop)
     }
 
-    pub async fn is_published(&self, tag: String) -> Result<bool> {
+    pub async fn is_published(&self, writer: Writer) -> Result<bool> {
         let head = GetOptions { head: true, ..<_>::default() };
         match self.explained(self.bucket.get_opts(&self.key, head).await) {
-            Ok(reply) => Ok(reply.attributes.get(&TAG) == Some(&tag.into())),
+            Ok(reply) => Ok(reply.attributes.get(&TAG) == Some(&writer.tag.into())),
             Err(error @ StoreError::Unavailable(_)) => Err(error),
             // The tenant may be allowed only to write.
             Err(_) => Ok(false),
         }
     }
 
-    pub async fn begin(&self, tag: String) -> Result<String> {
-        self.explained(self.bucket.create_multipart_opts(&self.key, tagged(tag).into()).await)
+    pub async fn begin(&self, writer: Writer) -> Result<String> {
+        self.explained(self.bucket.create_multipart_opts(&self.key, tagged(writer).into()).await)
     }
 
     pub async fn put_part(
@@ -143,8 +151,8 @@ impl S3Object {
     }
 }
 
-fn tagged(tag: String) -> Attributes {
-    Attributes::from_iter([(TAG, tag)])
+fn tagged(writer: Writer) -> Attributes {
+    Attributes::from_iter([(TAG, writer.tag)])
 }
 
 fn explain(url: &Url, error: &(dyn Error + 'static)) -> StoreError {

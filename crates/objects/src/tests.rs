@@ -14,6 +14,13 @@ fn shared(dir: &Path, path: &str) -> Result<Location> {
     Location::open(&Access { allowed, s3: None }, &url)
 }
 
+async fn writer(dir: &Path) -> Writer {
+    let folder = format!("file://{}/ours/", dir.display()).parse().unwrap();
+    let writer = Writer { tag: "t".into(), folder };
+    shared(dir, "ours/").unwrap().prepare(writer.clone()).await.unwrap();
+    writer
+}
+
 /// An object on a server that gives one reply, and then hands back the request's head.
 fn served(reply: String, token: Option<&str>) -> (Location, std::thread::JoinHandle<String>) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -69,7 +76,7 @@ async fn no_link_leads_out_of_the_allowed_folder() {
         let file = shared(dir, path).unwrap();
         assert!(matches!(file.list(9).await, Err(StoreError::Refused(_))));
         assert!(matches!(read(&file, object(), 0..1).await, Err(StoreError::Refused(_))));
-        assert!(matches!(file.put("t".into(), vec![]).await, Err(StoreError::Refused(_))));
+        assert!(matches!(file.put(writer(dir).await, vec![]).await, Err(StoreError::Refused(_))));
     }
     assert!(matches!(shared(dir, "ours/").unwrap().list(9).await, Err(StoreError::Refused(_))));
     assert_eq!(fs::read(dir.join("theirs")).unwrap(), b"secret");
@@ -79,7 +86,7 @@ async fn no_link_leads_out_of_the_allowed_folder() {
 async fn a_shared_file_appears_whole_and_is_read_only_while_it_is_unchanged() {
     let dir = tempfile::tempdir().unwrap();
     let [file, folder] = ["ours/a/b", "ours/"].map(|path| shared(dir.path(), path).unwrap());
-    let upload = file.begin("t".into()).await.unwrap();
+    let upload = file.begin(writer(dir.path()).await).await.unwrap();
     file.put_part(upload.clone(), 1, 3, vec!["def".into()]).await.unwrap();
     file.put_part(upload.clone(), 0, 0, vec!["a".into(), "bc".into()]).await.unwrap();
     assert_eq!(folder.list(9).await.unwrap(), []);

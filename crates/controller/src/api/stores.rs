@@ -1,19 +1,18 @@
-//! Checks the URLs in a request for a job, and lists its remote inputs.
+//! Checks the URLs in a request for a job, lists its remote inputs, and tries its output folder.
 
 use super::Caller;
 use crate::error::{Error, Result};
 use crate::records::JobStores;
 use crate::state::Scope;
-use crate::stores::{StoreClient, listing};
+use crate::stores::{RETRY_BRIEFLY_FOR, StoreClient, listing};
 use std::time::Duration;
-use tidewater_model::TenantId;
-use tidewater_model::objects::{Access, Stores};
+use tidewater_model::objects::{Access, Stores, Url};
+use tidewater_model::{JobId, TenantId};
+use tidewater_protocol::wire::stores::StoreOp;
 use tokio::time::{Instant, timeout};
 
-/// A job is refused if its store still fails after this long.
-const RETRY_FOR: Duration = Duration::from_secs(4);
-/// A listing that is only slow is made again once the job has been admitted.
-const LIST_FOR: Duration = Duration::from_secs(9);
+/// A job is admitted if its store is only slow, and its inputs are then listed afterwards.
+const TIMEOUT: Duration = Duration::from_secs(9);
 
 /// A job that `waits_for_others` may read what they write, so its inputs are listed only when it starts.
 pub async fn check(
@@ -25,6 +24,7 @@ pub async fn check(
     if asked.urls().next().is_none() {
         return Ok(None);
     }
+    let asked = Stores { output: asked.output.clone().map(Url::into_folder), ..asked.clone() };
     asked.s3.iter().try_for_each(|s3| s3.check()).map_err(Error::Invalid)?;
     let allowed = caller.decide(|state| state.allowed_stores(tenant)).await?;
     let mut access = Access { allowed, s3: asked.s3.clone() };
@@ -33,15 +33,24 @@ pub async fn check(
         access.allowed.extend(all.flat_map(str::parse));
     }
     asked.urls().try_for_each(|url| access.check(url).map(drop)).map_err(Error::Forbidden)?;
-    let mut stores = JobStores { tenant, access, inputs: asked.inputs.clone(), listed: None };
-    if !waits_for_others {
-        let began = Instant::now();
-        let carries_on = |_: &str| began.elapsed() < RETRY_FOR;
-        let client =
-            StoreClient { leader: &caller.leader, stores: &stores, carries_on: &carries_on };
-        let listed = timeout(LIST_FOR, listing::list(&client)).await.ok().transpose();
-        stores.listed =
-            listed.map_err(|why| Error::Refused(format!("cannot read an input: {why}")))?;
-    }
-    Ok(Some(stores))
+    let stores =
+        JobStores { tenant, access, inputs: asked.inputs, listed: None, output: asked.output };
+    let began = Instant::now();
+    let carries_on = |_: &str| began.elapsed() < RETRY_BRIEFLY_FOR;
+    let client = StoreClient::new(&caller.leader, &stores, JobId(rand::random()), &carries_on);
+    let list =
+        async { if waits_for_others { Ok(None) } else { listing::list(&client).await.map(Some) } };
+    let try_output = async {
+        let Some(folder) = &stores.output else { return Ok(()) };
+        client.call(folder, StoreOp::Prepare).await?;
+        client.call(folder, StoreOp::CleanUp).await.map(drop)
+    };
+    let (listed, tried) = tokio::join!(timeout(TIMEOUT, list), timeout(TIMEOUT, try_output));
+    let listed = listed
+        .unwrap_or(Ok(None))
+        .map_err(|why| Error::Refused(format!("cannot read an input: {why}")))?;
+    tried
+        .unwrap_or(Ok(()))
+        .map_err(|why| Error::Refused(format!("cannot write the output: {why}")))?;
+    Ok(Some(JobStores { listed, ..stores }))
 }

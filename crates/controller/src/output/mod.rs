@@ -8,8 +8,8 @@ mod reader;
 mod voided;
 mod writer;
 
-pub use pieces::Pieces;
-pub use reader::{Files, Reader};
+pub use pieces::{Piece, Pieces};
+pub use reader::{File, Files, Reader};
 
 use crate::error::{Error, Result};
 use crate::leader::Leader;

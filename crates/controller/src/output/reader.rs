@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::io::ErrorKind::{InvalidData, InvalidInput};
 use std::sync::Arc;
 use tidewater_model::api::OutputFile;
-use tidewater_model::stored;
+use tidewater_model::{ThreadId, stored};
 use tidewater_protocol::wire::control::Stream;
 
 pub struct Reader {
@@ -23,6 +23,8 @@ pub struct Reader {
 pub struct Files {
     listed_to: u64,
     pub files: BTreeMap<(Author, String), File>,
+    /// In an array, the first task that delivered each name.
+    first_tasks: BTreeMap<String, u32>,
     /// Those of its files and folders that are not the usual ones.
     modes: BTreeMap<Author, BTreeMap<String, u16>>,
 }
@@ -103,6 +105,19 @@ impl Reader {
 }
 
 impl Files {
+    /// The whole files of one task, or of a plain job, each with its thread and its name.
+    pub fn of_task(&self, task: Option<u32>) -> impl Iterator<Item = (u64, &str, &File)> {
+        let from_first = self.files.range(((task, ThreadId(0)), String::new())..);
+        let whole = from_first
+            .take_while(move |((author, _), _)| author.0 == task)
+            .filter(|(_, file)| file.is_whole());
+        whole.map(|((author, name), file)| (author.1.0, name.as_str(), file))
+    }
+
+    pub fn first_task_with(&self, name: &str) -> Option<u32> {
+        self.first_tasks.get(name).copied()
+    }
+
     pub fn list(&self) -> Vec<OutputFile> {
         let describe = |((author, name), file): (&(Author, String), &File)| {
             let mode = |path: &str| Some(self.modes.get(author)?.get(path)? & 0o777);
@@ -131,6 +146,13 @@ impl Files {
         while let Some(records) = reader.next(PIECE_BYTES).await? {
             for (offset, record) in records {
                 let (author, chunk) = (record.author(), record.chunk);
+                if let (
+                    Some(task),
+                    Stream::File(name) | Stream::EmptyFile(name) | Stream::Spans(name),
+                ) = (author.0, &chunk.stream)
+                {
+                    self.first_tasks.entry(name.clone()).or_insert(task);
+                }
                 if let Stream::File(name) = chunk.stream {
                     let file = self.files.entry((author, name)).or_default();
                     file.bytes += chunk.bytes.len() as u64;

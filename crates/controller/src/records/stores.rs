@@ -1,9 +1,10 @@
 //! What a job has in users' stores. It holds credentials, so it is deleted when the job ends.
 
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_model::TenantId;
-use tidewater_model::objects::{Access, InputUrl, RemoteInput};
+use tidewater_model::objects::{Access, InputUrl, RemoteInput, Url};
 
 /// The tasks of an array share their array's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -13,6 +14,26 @@ pub struct JobStores {
     pub inputs: Vec<InputUrl>,
     /// The versions that every thread reads. It is set once, before any of them starts.
     pub listed: Option<Arc<[RemoteInput]>>,
+    pub output: Option<Url>,
+}
+
+/// How far a job's files have been published.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Publication {
+    pub attempts: u64,
+    /// From the start of its listing.
+    pub published_files: usize,
+    /// Those that have been begun, and neither completed nor aborted.
+    pub uploads: BTreeMap<Url, String>,
+    pub is_complete: bool,
+}
+
+impl Publication {
+    pub fn with_upload(mut self, url: &Url, upload: Option<&String>) -> Self {
+        self.uploads.remove(url);
+        self.uploads.extend(upload.map(|upload| (url.clone(), upload.clone())));
+        self
+    }
 }
 
 impl JobStores {

@@ -1,4 +1,4 @@
-//! Holds a job's success until the nodes that ran it have let go of it.
+//! Holds a job's success until the nodes that ran it have let go of it, and its files are published.
 //!
 //! Invariant: a job does not succeed while a live node may still have a worker for it. A node runs only
 //! the jobs that its last sync listed, or that the reply named.
@@ -14,12 +14,15 @@ use tidewater_protocol::ending::Event;
 impl State {
     pub(super) fn hold_success(&mut self, job: JobId) {
         self.held_successes.insert(job);
+        self.begin_publication(job);
         self.change_history(job, |history| history.stopping = Some(Outcome::Succeeded));
         self.poke_to_sync.extend(Vec::from_iter(self.possible_hosts(job)));
     }
 
     pub(super) fn release_successes(&mut self) {
-        let is_let_go = |job: &&JobId| self.possible_hosts(**job).next().is_none();
+        let is_let_go = |job: &&JobId| {
+            self.possible_hosts(**job).next().is_none() && !self.has_unpublished_files(**job)
+        };
         for job in Vec::from_iter(self.held_successes.iter().filter(is_let_go).copied()) {
             self.step_ending(job, &Event::Released);
         }

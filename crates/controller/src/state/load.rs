@@ -135,6 +135,7 @@ impl State {
             Key::Tombstone(id) => _ = self.tombstones.insert(id, Tombstone::new(decode(value)?)),
             Key::Stores(id) => self.stores.inherit(id, decode(value)?),
             Key::Volume(_) => self.volumes.load(decode(value)?),
+            Key::Publication(id) => _ = self.stores.publications.insert(id, decode(value)?),
             Key::Lags => self.planner.present().inherit_lags(&decode::<Vec<_>>(value)?),
             Key::Thread(key) => {
                 entries.entry(key.job).or_default().push((key.thread, decode(value)?));

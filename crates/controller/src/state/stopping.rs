@@ -113,6 +113,10 @@ impl State {
                  `tidewater cancel --force` gives them up",
                 tally.awaited
             )),
+            Phase::Releasing if self.has_unpublished_files(job) => Some(format!(
+                "it has finished, and its files are being published{aside}; `tidewater cancel \
+                 --force` stops that, and leaves them for `tidewater fetch`"
+            )),
             Phase::Releasing => self.why_success_is_held(job),
         }
     }

@@ -1,16 +1,16 @@
-//! Jobs that use S3 or shared folders: what they may name, what they read there, and what goes wrong.
+//! Jobs that use S3 or shared folders: what they may name, what they read and publish, and what goes wrong.
 //!
 //! Invariant: no node hears of a listing before it is durable, and a listing never changes. So all of a job's
 //! threads and replays read the same versions.
 
 use super::State;
 use crate::error::{Error, Result};
-use crate::records::{JobStores, Key};
+use crate::records::{JobStores, Key, Publication};
 use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
-use tidewater_model::objects::{AllowedStore, RemoteInput, StoreError};
-use tidewater_model::{JobId, TenantId};
+use tidewater_model::objects::{AllowedStore, RemoteInput, StoreError, Url};
+use tidewater_model::{JobId, JobRef, TenantId};
 use tidewater_protocol::directory::Outcome;
 use tidewater_protocol::ending::Event;
 use tidewater_protocol::wire::control::Reply;
@@ -21,6 +21,7 @@ const TROUBLE_SHOWN_FOR: Duration = Duration::from_secs(6);
 #[derive(Default)]
 pub(super) struct Stores {
     jobs: BTreeMap<JobId, Arc<JobStores>>,
+    pub publications: BTreeMap<JobId, Publication>,
     /// What this leader has begun, or is about to.
     begun: BTreeSet<(JobId, StoreWork)>,
     due: Vec<(JobId, StoreWork)>,
@@ -31,6 +32,7 @@ pub(super) struct Stores {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum StoreWork {
     List,
+    Publish(JobRef),
 }
 
 impl Stores {
@@ -62,6 +64,13 @@ impl State {
     pub(super) fn forget_stores(&mut self, job: JobId) {
         self.stores.troubles.remove(&job);
         self.stores.begun.remove(&(job, StoreWork::List));
+        if self.stores.publications.contains_key(&job) {
+            self.writes.delete(Key::Publication(job));
+            // Otherwise its publisher has yet to abort its uploads.
+            if !self.stores.begun.contains(&(job, self.publishing_of(job))) {
+                self.stores.publications.remove(&job);
+            }
+        }
         if self.stores.jobs.remove(&job).is_some() {
             self.writes.delete(Key::Stores(job));
         }
@@ -106,6 +115,61 @@ impl State {
         }
     }
 
+    pub fn uses_stores(&self, job: JobId) -> bool {
+        self.stores_of(job).is_some()
+    }
+
+    pub(super) fn has_unpublished_files(&self, job: JobId) -> bool {
+        self.stores_of(job).is_some_and(|(_, stores)| stores.output.is_some())
+            && self.stores.publications.get(&job).is_none_or(|it| !it.is_complete)
+    }
+
+    fn publishing_of(&self, job: JobId) -> StoreWork {
+        StoreWork::Publish(self.jobs[&job].submission.job.reference())
+    }
+
+    /// The job has succeeded, and all its files are delivered.
+    pub(super) fn begin_publication(&mut self, job: JobId) {
+        if self.has_unpublished_files(job) {
+            self.stores.begin(job, self.publishing_of(job));
+        }
+    }
+
+    pub fn change_publication(
+        &mut self,
+        job: JobId,
+        change: impl FnOnce(Publication) -> Publication,
+    ) -> Publication {
+        let changed = change(self.stores.publications.remove(&job).unwrap_or_default());
+        if self.uses_stores(job) {
+            self.writes.put(Key::Publication(job), &changed);
+        }
+        self.stores.publications.insert(job, changed.clone());
+        changed
+    }
+
+    pub fn open_uploads(&self, job: JobId) -> BTreeMap<Url, String> {
+        self.stores.publications.get(&job).map_or_else(BTreeMap::new, |it| it.uploads.clone())
+    }
+
+    pub fn end_publication(&mut self, job: JobId, outcome: Result<(), StoreError>) {
+        self.stores.begun.retain(|&(other, work)| other != job || work == StoreWork::List);
+        match outcome {
+            _ if !self.uses_stores(job) => _ = self.stores.publications.remove(&job),
+            Ok(()) => {
+                self.change_publication(job, |it| Publication { is_complete: true, ..it });
+                self.release_successes();
+            }
+            Err(error) => {
+                let name = self.jobs[&job].submission.job.reference();
+                let why = format!(
+                    "it finished, but its files cannot be published: {error}; `tidewater fetch {name}` gets them"
+                );
+                self.step_ending(job, &Event::Discard(Outcome::Broken(why)));
+            }
+        }
+    }
+
     pub fn has_store_work(&self) -> bool {
         !self.stores.due.is_empty()
     }
@@ -130,7 +194,7 @@ impl State {
 
     pub fn on_store_error(&mut self, job: JobId, error: StoreError) {
         match error {
-            _ if self.stores_of(job).is_none() => {}
+            _ if !self.uses_stores(job) => {}
             StoreError::Unavailable(why) => _ = self.note_store_trouble(job, &why),
             error => self.step_ending(job, &Event::Abort(Outcome::Broken(error.to_string()))),
         }

@@ -40,7 +40,10 @@ async fn list_one(
 ) -> Result<Vec<RemoteInput>, StoreError> {
     let InputUrl { name, url } = input;
     let StoreReply::Objects(objects) =
-        client.call(url, StoreOp::List { most: MOST_REMOTE_INPUTS }).await?;
+        client.call(url, StoreOp::List { most: MOST_REMOTE_INPUTS }).await?
+    else {
+        return Err(super::odd_reply());
+    };
     if objects.is_empty() {
         return Err(StoreError::Refused(format!("there are no files in {url}")));
     } else if let Some(huge) = objects.iter().find(|object| object.bytes > LARGEST_BYTES) {

@@ -1,71 +1,112 @@
 //! The leader's work in users' stores, all of which it has nodes do.
 
 pub mod listing;
+mod publishing;
 
 use crate::leader::Leader;
 use crate::records::JobStores;
 use crate::state::{State, StoreWork};
+use publishing::{PARTS_AT_ONCE, Publisher};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::JobId;
-use tidewater_model::objects::{StoreError, Url};
+use tidewater_model::objects::{StoreError, Url, Writer};
 use tidewater_protocol::wire::peer::{Reply, Request};
 use tidewater_protocol::wire::stores::{StoreCall, StoreOp, StoreReply};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 /// For a shared folder that hangs on one node. The transport notices a dead node within seconds.
 const TIMEOUT: Duration = Duration::from_secs(900);
+/// Where nothing is lost by giving up.
+pub const RETRY_BRIEFLY_FOR: Duration = Duration::from_secs(4);
 
 pub async fn keep_working(leader: Arc<Leader>) {
-    let mut under_way = JoinSet::new();
+    let (mut under_way, mut parts) = (JoinSet::new(), HashMap::new());
     while let Ok(due) = leader.decide(State::take_store_work).await {
         for (job, stores, work) in due {
-            under_way.spawn(work_for(leader.clone(), job, stores, work));
+            let parts = parts
+                .entry(stores.tenant)
+                .or_insert_with(|| Arc::new(Semaphore::new(PARTS_AT_ONCE)));
+            under_way.spawn(work_for(leader.clone(), job, stores, work, parts.clone()));
         }
         leader.has_store_work.notified().await;
         while under_way.try_join_next().is_some() {}
     }
 }
 
-async fn work_for(leader: Arc<Leader>, job: JobId, stores: Arc<JobStores>, work: StoreWork) {
+async fn work_for(
+    leader: Arc<Leader>,
+    job: JobId,
+    stores: Arc<JobStores>,
+    work: StoreWork,
+    parts: Arc<Semaphore>,
+) {
     let carries_on = |why: &str| leader.decide_at_once(|state| state.note_store_trouble(job, why));
-    let client = StoreClient { leader: &leader, stores: &stores, carries_on: &carries_on };
-    let outcome = match work {
-        StoreWork::List => listing::list(&client)
-            .await
-            .map(|listed| leader.decide_at_once(|state| state.record_listing(job, listed))),
-    };
-    if let Err(error) = outcome {
-        leader.decide_at_once(|state| state.on_store_error(job, error));
+    let client = StoreClient::new(&leader, &stores, job, &carries_on);
+    match (work, &stores.output) {
+        (StoreWork::Publish(target), Some(folder)) => {
+            let outcome = Publisher { client, job, target, folder, parts: &parts }.run().await;
+            leader.decide_at_once(|state| state.end_publication(job, outcome));
+        }
+        _ => match listing::list(&client).await {
+            Ok(listed) => leader.decide_at_once(|state| state.record_listing(job, listed)),
+            Err(error) => leader.decide_at_once(|state| state.on_store_error(job, error)),
+        },
     }
 }
 
 /// Reaches one job's stores.
+#[derive(Clone, Copy)]
 pub struct StoreClient<'a> {
-    pub leader: &'a Leader,
-    pub stores: &'a JobStores,
+    leader: &'a Leader,
+    stores: &'a JobStores,
+    job: JobId,
     /// Is told why a store is unavailable, and says whether to try again.
-    pub carries_on: &'a (dyn Fn(&str) -> bool + Sync),
+    carries_on: &'a (dyn Fn(&str) -> bool + Sync),
+    /// Another client may have published some of the job's files.
+    may_repeat: bool,
 }
 
-impl StoreClient<'_> {
-    /// Each attempt goes to a node that is drawn anew.
-    async fn call(&self, url: &Url, op: StoreOp) -> Result<StoreReply, StoreError> {
-        let JobStores { tenant, access, .. } = self.stores;
-        let call = StoreCall { tenant: *tenant, access: access.clone(), url: url.clone(), op };
-        let request = &Request::Store(call.into());
-        let attempt = || async move {
-            let unavailable = |why| StoreError::Unavailable(format!("{url}: {why}"));
-            let node = self.leader.decide_at_once(|state| state.any_node_for_stores());
-            match self
-                .leader
-                .ask_node(&node.ok_or(unavailable("no node is up"))?, request, TIMEOUT)
-                .await
-            {
-                Ok(Reply::Store(outcome)) => outcome,
-                _ => Err(unavailable("a node did not answer")),
-            }
-        };
-        tidewater_objects::retry(attempt, self.carries_on).await
+impl<'a> StoreClient<'a> {
+    pub fn new(
+        leader: &'a Leader,
+        stores: &'a JobStores,
+        job: JobId,
+        carries_on: &'a (dyn Fn(&str) -> bool + Sync),
+    ) -> Self {
+        Self { leader, stores, job, carries_on, may_repeat: false }
     }
+
+    pub async fn call(&self, url: &Url, op: StoreOp) -> Result<StoreReply, StoreError> {
+        let &JobStores { tenant, ref access, ref output, .. } = self.stores;
+        let writer = output.clone().map(|folder| Writer { tag: self.job.to_string(), folder });
+        let (access, url, is_repeat) = (access.clone(), url.clone(), self.may_repeat);
+        let mut call = StoreCall { tenant, access, url, op, writer, is_repeat };
+        let attempt = || {
+            let this = call.clone();
+            call.is_repeat = true;
+            self.ask_any_node(this)
+        };
+        match tidewater_objects::retry(attempt, self.carries_on).await? {
+            StoreReply::NoChunk => {
+                Err(StoreError::Unavailable("no node gives a part of a file just now".into()))
+            }
+            reply => Ok(reply),
+        }
+    }
+
+    async fn ask_any_node(&self, call: StoreCall) -> Result<StoreReply, StoreError> {
+        let node = self.leader.decide_at_once(|state| state.any_node_for_stores());
+        let node = node.ok_or(StoreError::Unavailable("no node is up".into()))?;
+        match self.leader.ask_node(&node, &Request::Store(call.into()), TIMEOUT).await {
+            Ok(Reply::Store(outcome)) => outcome,
+            _ => Err(odd_reply()),
+        }
+    }
+}
+
+fn odd_reply() -> StoreError {
+    StoreError::Unavailable("a node did not answer as it should".into())
 }

@@ -1,19 +1,67 @@
 //! Does in a user's store what the leader asks.
 
 use crate::Node;
+use crate::volumes::read::read_chunk;
+use bytes::Bytes;
+use futures::stream::{self, StreamExt};
 use std::sync::Arc;
 use tidewater_model::objects::StoreError;
 use tidewater_objects::Location;
-use tidewater_protocol::wire::stores::{StoreCall, StoreOp, StoreReply};
+use tidewater_protocol::wire::stores::StoreReply::{self, Done, Id, NoChunk};
+use tidewater_protocol::wire::stores::{Source, StoreCall, StoreOp};
 use tidewater_transport::{Class, Flow};
+
+const CHUNKS_AT_ONCE: usize = 2;
 
 pub async fn answer(node: Arc<Node>, call: StoreCall) -> Result<StoreReply, StoreError> {
     let flow = Flow { tenant: call.tenant, weight: 1.0, class: Class::Checkpoint };
-    let work = async move || {
-        let location = Location::open(&call.access, &call.url)?;
-        match call.op {
-            StoreOp::List { most } => location.list(most).await.map(StoreReply::Objects),
+    node.pool.clone().run(flow, async move || carry_out(&node, flow, call).await).await
+}
+
+async fn carry_out(
+    node: &Arc<Node>,
+    flow: Flow,
+    call: StoreCall,
+) -> Result<StoreReply, StoreError> {
+    let location = Location::open(&call.access, &call.url)?;
+    let writer = call.writer.ok_or(StoreError::Refused("the job has no output URL".into()));
+    if call.is_repeat
+        && matches!(call.op, StoreOp::Put(_) | StoreOp::Begin | StoreOp::Complete { .. })
+        && location.is_published(writer.clone()?).await?
+    {
+        return Ok(Done);
+    }
+    match call.op {
+        StoreOp::List { most } => location.list(most).await.map(StoreReply::Objects),
+        StoreOp::Prepare => location.prepare(writer?).await.and(Ok(Done)),
+        StoreOp::CleanUp => location.clean_up(writer?).await.and(Ok(Done)),
+        StoreOp::Begin => location.begin(writer?).await.map(Id),
+        StoreOp::Complete { upload, parts } => location.complete(upload, parts).await.and(Ok(Done)),
+        StoreOp::Abort { upload } => location.abort(upload).await.and(Ok(Done)),
+        StoreOp::Put(contents) => match gather(node, flow, contents).await {
+            Some(contents) => location.put(writer?, contents).await.and(Ok(Done)),
+            None => Ok(NoChunk),
+        },
+        StoreOp::PutPart { upload, nth, offset, contents } => {
+            match gather(node, flow, contents).await {
+                Some(contents) => location.put_part(upload, nth, offset, contents).await.map(Id),
+                None => Ok(NoChunk),
+            }
+        }
+    }
+}
+
+async fn gather(node: &Arc<Node>, flow: Flow, sources: Vec<Source>) -> Option<Vec<Bytes>> {
+    let read = async |source| match source {
+        Source::Bytes(bytes) => Some(bytes),
+        Source::Zeros(len) => Some(vec![0; len].into()),
+        Source::Chunk(copies, id, range) => {
+            let chunk = read_chunk(node, flow, &copies, id).await.ok()??;
+            let mut bytes = chunk.get(range.start..).unwrap_or_default().to_vec();
+            bytes.resize(range.len(), 0);
+            Some(bytes.into())
         }
     };
-    node.pool.run(flow, work).await
+    let pieces: Vec<_> = stream::iter(sources).map(read).buffered(CHUNKS_AT_ONCE).collect().await;
+    pieces.into_iter().collect()
 }

@@ -1,8 +1,11 @@
 //! What the leader has a node do in a user's store. Controllers reach no store themselves.
 
+use crate::chunks::{ChunkId, Copies};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::{mem, ops::Range};
 use tidewater_model::TenantId;
-use tidewater_model::objects::{Access, Object, Url};
+use tidewater_model::objects::{Access, Object, Url, Writer};
 
 /// One attempt, which any node can make, and which is safe to repeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -11,14 +14,75 @@ pub struct StoreCall {
     pub access: Access,
     pub url: Url,
     pub op: StoreOp,
+    /// Set if the job has an output URL.
+    pub writer: Option<Writer>,
+    /// An earlier attempt may have published the file.
+    pub is_repeat: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StoreOp {
-    List { most: usize },
+    List {
+        most: usize,
+    },
+    /// These two come before and after a writer's files, and are for its folder.
+    Prepare,
+    CleanUp,
+    Put(Vec<Source>),
+    Begin,
+    PutPart {
+        upload: String,
+        nth: usize,
+        offset: u64,
+        contents: Vec<Source>,
+    },
+    Complete {
+        upload: String,
+        parts: Vec<String>,
+    },
+    Abort {
+        upload: String,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StoreReply {
     Objects(Vec<Object>),
+    /// Of the upload that has been begun, or of the part that has been stored.
+    Id(String),
+    /// To `Begin`, this means that the file has been published already.
+    Done,
+    /// No replica that was named gave a chunk, so look for it anew.
+    NoChunk,
+}
+
+/// Where some of a file's bytes are.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Source {
+    Bytes(Bytes),
+    Zeros(usize),
+    /// The range may go on past the chunk's end, where it is zeros.
+    Chunk(Copies, ChunkId, Range<usize>),
+}
+
+impl Source {
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Bytes(bytes) => bytes.len(),
+            Self::Zeros(len) => *len,
+            Self::Chunk(.., range) => range.len(),
+        }
+    }
+
+    /// Takes away whatever follows the first `kept` bytes.
+    pub fn split_off(&mut self, kept: usize) -> Option<Self> {
+        (kept < self.bytes()).then(|| match self {
+            Self::Bytes(bytes) => Self::Bytes(bytes.split_off(kept)),
+            Self::Zeros(len) => Self::Zeros(mem::replace(len, kept) - kept),
+            Self::Chunk(copies, id, range) => {
+                let cut = range.start + kept;
+                Self::Chunk(copies.clone(), *id, cut..mem::replace(&mut range.end, cut))
+            }
+        })
+    }
 }

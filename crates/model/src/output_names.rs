@@ -13,12 +13,12 @@ const LONGEST_NAME_BYTES: usize = 255;
 
 /// The paths that have been given out, relative to the output folder.
 #[derive(Default)]
-pub struct LocalNames {
+pub struct OutputNames {
     files: BTreeSet<PathBuf>,
     folders: BTreeSet<PathBuf>,
 }
 
-impl LocalNames {
+impl OutputNames {
     /// The parts of a file's path. One that is taken becomes `NAME.AUTHOR`. Returns `None` if the
     /// name leads out of the folder.
     pub fn choose(
@@ -59,6 +59,15 @@ impl LocalNames {
     }
 }
 
+/// What sets a file apart from another's of the same name.
+pub fn author(task: Option<u32>, thread: u64) -> String {
+    match (task, thread) {
+        (None, thread) => format!("thread-{thread}"),
+        (Some(task), 0) => format!("task-{task}"),
+        (Some(task), thread) => format!("task-{task}.thread-{thread}"),
+    }
+}
+
 /// If the result would be too long, a hash stands for the end of `name`.
 pub fn with_suffix(name: &str, suffix: &str) -> String {
     if name.len() + suffix.len() <= LONGEST_NAME_BYTES {
@@ -75,7 +84,7 @@ mod tests {
     use super::*;
 
     fn chosen(names: &[&str]) -> Vec<String> {
-        let mut local = LocalNames::default();
+        let mut local = OutputNames::default();
         let is_users = |folder: &Path| ["", "home"].map(Path::new).contains(&folder);
         let choose = |(name, thread): (&&str, u64)| {
             local.choose(name, &format!("thread-{thread}"), is_users).unwrap().join("/")
@@ -86,7 +95,7 @@ mod tests {
     #[test]
     fn a_job_cannot_name_a_file_outside_the_folder() {
         let stays_inside =
-            |name| LocalNames::default().choose(name, "thread-0", |_| true).is_some();
+            |name| OutputNames::default().choose(name, "thread-0", |_| true).is_some();
         assert!(["out.sam", "./a/b.png"].into_iter().all(stays_inside));
         assert!(!["", ".", "/etc/passwd", "../x", "a/../../x"].into_iter().any(stays_inside));
     }
