@@ -51,6 +51,10 @@ fn dispatch(args: &[String]) -> Result<()> {
         Some(command @ ("demo" | "bench" | "random" | "pack" | "soak" | "growth")) => {
             // Only scenarios with several controllers need it, and they say so if it is missing.
             tools::ensure_etcd().unwrap_or_else(|error| eprintln!("xtask: {error:#}"));
+            if command == "bench" {
+                // The same goes for scenarios that use S3.
+                tools::ensure_s3_server().unwrap_or_else(|error| eprintln!("xtask: {error:#}"));
+            }
             harness(Build::Release, args, (command == "bench").then_some(usize::MAX))
         }
         None | Some("help" | "--help" | "-h") => {
@@ -71,7 +75,8 @@ fn harness(build: Build, args: &[String], own_cores: Option<usize>) -> Result<()
         hold.lend_to(&mut harness)?;
         hold.keep_across_exec()?;
     }
-    Err(harness.args(args).exec()).with_context(|| build.harness().display().to_string())
+    Err(harness.env("PATH", tools::search_path()).args(args).exec())
+        .with_context(|| build.harness().display().to_string())
 }
 
 fn root() -> &'static Path {

@@ -22,6 +22,9 @@ impl Kind {
         let run = &spec.run;
         let launch = Launch {
             inputs: run.inputs.iter().map(|input| workshop.find(input)).collect::<Result<_>>()?,
+            remote_inputs: run.remote_inputs.clone(),
+            output: run.output.clone(),
+            with: run.with.clone(),
             ranks: run.threads as u64,
             memory_cap_bytes: run.memory_mib.map(|mib| mib << 20),
             checkpoint_every: run.checkpoint_every_s()?.map(Duration::from_secs_f64),

@@ -90,7 +90,7 @@ pub fn run(plan: &Plan) -> Result<Trace> {
         .jobs
         .iter()
         .map(|(name, spec)| Ok((name.clone(), Kind::prepare(name, spec, &workshop, native_cpus)?)));
-    let kinds = kinds.collect::<Result<Vec<_>>>()?;
+    let mut kinds = kinds.collect::<Result<Vec<_>>>()?;
 
     let (mut notes, began) = (plan.notes.clone(), std::time::Instant::now());
     let (testbed, client) = match &plan.cluster {
@@ -116,6 +116,17 @@ pub fn run(plan: &Plan) -> Result<Trace> {
             (Some(testbed), client)
         }
     };
+    let mut urls =
+        scenario.jobs.values().flat_map(|it| it.run.remote_inputs.iter().chain(&it.run.output));
+    let uses_s3 = urls.any(|url| url.bucket().is_some());
+    let server = testbed
+        .as_ref()
+        .filter(|_| uses_s3)
+        .map(|it| it.serve_s3(&workshop.buckets()))
+        .transpose()?;
+    kinds
+        .iter_mut()
+        .for_each(|(_, kind)| kind.launch.s3 = server.as_ref().map(|it| it.config.clone()));
     notes.iter().for_each(|note| eprintln!("note: {note}"));
     let conditions = Conditions {
         scenario: plan.name.clone(),
@@ -142,7 +153,11 @@ pub fn run(plan: &Plan) -> Result<Trace> {
             .zip(scenario.shortfalls())
             .for_each(|(it, part)| it.shortfall = part);
     }
-    record(plan, trace, &client, testbed.as_ref(), &workshop, kinds)
+    let trace = record(plan, trace, &client, testbed.as_ref(), &workshop, kinds)?;
+    if trace.jobs.iter().all(|job| !matches!(job.outcome, crate::trace::Outcome::Wrong(_))) {
+        scenario.check.iter().try_for_each(|command| workshop.prepare(command))?;
+    }
+    Ok(trace)
 }
 
 const REMOTE_NOTE: &str = "CPU time and memory are as the nodes reported them, from their \

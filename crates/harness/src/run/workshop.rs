@@ -52,6 +52,10 @@ impl Workshop {
         Ok(Self { home: home.into(), scratch: places::scratch()?, built, seed })
     }
 
+    pub fn buckets(&self) -> PathBuf {
+        self.scratch.path().join("s3")
+    }
+
     /// Runs a command line whose first word is a program.
     pub fn prepare(&self, command: &str) -> Result<()> {
         let words = self.words(command, &[])?;

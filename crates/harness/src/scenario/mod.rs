@@ -14,6 +14,7 @@ pub use schedule::{Action, Schedule};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, path::PathBuf};
+use tidewater_model::objects::Url;
 use tidewater_model::units::parse_duration;
 
 #[derive(Clone, Debug, Deserialize)]
@@ -40,6 +41,9 @@ pub struct Scenario {
     /// Commands that write input files into the run's folder.
     #[serde(default)]
     pub prepare: Vec<String>,
+    /// Commands that must succeed in that folder afterwards.
+    #[serde(default)]
+    pub check: Vec<String>,
     /// More than one share an etcd cluster.
     #[serde(default = "one")]
     pub controllers: usize,
@@ -188,6 +192,13 @@ pub struct Run {
     pub args: String,
     #[serde(default)]
     pub inputs: Vec<PathBuf>,
+    /// The bucket `s3://NAME` is `s3/NAME` in the run's folder.
+    #[serde(default)]
+    pub remote_inputs: Vec<Url>,
+    pub output: Option<Url>,
+    /// Commands on `PATH` that go with the program.
+    #[serde(default)]
+    pub with: Vec<PathBuf>,
     pub checkpoint_every: Option<String>,
 }
 

@@ -5,6 +5,7 @@
 mod firewall;
 mod network;
 mod quota;
+mod s3;
 
 use crate::{
     observe::host,
@@ -109,6 +110,15 @@ impl Testbed {
                 cores::confine_to(spare).context("cannot keep the harness off the nodes' cores")
             }
         }
+    }
+
+    /// Starts an S3 server beside the controllers.
+    pub fn serve_s3(&self, buckets: &std::path::Path) -> Result<s3::S3Server> {
+        let start = || {
+            self.leave_pinned_cores()?;
+            s3::S3Server::start(self.cluster.layout().controller_ip, buckets)
+        };
+        std::thread::scope(|scope| scope.spawn(start).join()).expect("it does not panic")
     }
 
     pub fn is_shaped(&self) -> bool {
