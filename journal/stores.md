@@ -41,3 +41,18 @@ Only the chosen designs were built. The others were rejected by argument.
 ## What failed
 
 Every worker with a remote input died in silence. `UnixStream` reads with `recv`, which the sandbox refuses, and the worker took that for its node's death.
+
+An independent audit lost files to names. At first a task gave way only if another had delivered the very same name, but two names can also meet after one has been
+changed or set apart. Now all of an array's tasks choose from one table, in a recorded order. It also found that a listing which failed late failed only an array's first task.
+
+## `spike-stock`
+
+One run of each, on a quiet 32-core VM. Both published the native alignments for all 36 ranks. Nothing has been tuned on them.
+
+| | `net_error` | `share_error` | `packed_s` | `working_s` | `floor_s` | sent in the handover | replicated | `overhead` |
+|---|---|---|---|---|---|---|---|---|
+| no fault | 0.112 | 0.143 | 6.56 | 6.56 | 2.59 | 1.85 GB | 16.4 GB | 0.065 |
+| a crash at the peak | 0.095 | 0.119 | 4.66 | 6.36 | 5.17 | 1.45 GB | 16.9 GB | 0.064 |
+
+Without a fault the borrower was back at work as soon as it was packed, so the time goes to the moves, and not to fetching inputs afterwards. Why they take 2.5 times
+their floor is not known.

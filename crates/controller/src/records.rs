@@ -65,10 +65,12 @@ pub enum Key {
     Usage(TenantId, u64),
     /// [`JobStores`]
     Stores(JobId),
-    /// [`Publication`]
-    Publication(JobId),
     /// `chunks::Volume`
     Volume(u64),
+    /// [`Publication`]
+    Publication(JobId),
+    /// `u32`: the task of this array that began to publish after so many others.
+    Publisher(JobId, usize),
 }
 
 /// Ids are never used twice, even after what they named is gone.
@@ -223,6 +225,7 @@ fn released_format() {
         .extensible::<Usage>("Usage")
         .extensible::<JobStores>("Stores")
         .extensible::<Publication>("Publication")
+        .extensible::<u32>("Publisher")
         .extensible::<tidewater_protocol::chunks::Volume>("Volume")
         .keys::<Key>("key")
         .assert_reads_released("catalog");

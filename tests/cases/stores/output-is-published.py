@@ -33,9 +33,9 @@ with allowing(Cluster(), proxy.endpoint) as cluster:
         holds(folder / "ranks", {"same": "0", "same.thread-1": "1", "d/é +%200": "", "d/é +%201": ""})
         demand(not (SCRATCH / "same").exists(), "the files were fetched as well")
 
-        job = cluster.detach("--array=0-2%1", f"--output={url}/tasks/", *SHELL, "i=$TIDEWATER_INDEX; printf $i > same; : > $i; ((i != 1))")
+        job = cluster.detach("--array=0-2%1", f"--output={url}/tasks/", *SHELL, "i=$TIDEWATER_INDEX; printf $i > same; : > $i; ((i != 0))")
         ending(cluster, job, 1)
-        holds(folder / "tasks", {"same": "0", "same.task-2": "2", "0": "", "2": ""})
+        holds(folder / "tasks", {"same": "1", "same.task-2": "2", "1": "", "2": ""})
 
         expect(cluster, [f"--output={url}/many", *SHELL, "for i in {0..299}; do printf $i > $i; done"], 0)
         holds(folder / "many", {str(nth): str(nth) for nth in range(300)})

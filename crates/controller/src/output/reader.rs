@@ -23,8 +23,7 @@ pub struct Reader {
 pub struct Files {
     listed_to: u64,
     pub files: BTreeMap<(Author, String), File>,
-    /// In an array, the first task that delivered each name.
-    first_tasks: BTreeMap<String, u32>,
+    pub published: crate::stores::names::PublishedNames,
     /// Those of its files and folders that are not the usual ones.
     modes: BTreeMap<Author, BTreeMap<String, u16>>,
 }
@@ -114,10 +113,6 @@ impl Files {
         whole.map(|((author, name), file)| (author.1.0, name.as_str(), file))
     }
 
-    pub fn first_task_with(&self, name: &str) -> Option<u32> {
-        self.first_tasks.get(name).copied()
-    }
-
     pub fn list(&self) -> Vec<OutputFile> {
         let describe = |((author, name), file): (&(Author, String), &File)| {
             let mode = |path: &str| Some(self.modes.get(author)?.get(path)? & 0o777);
@@ -146,13 +141,6 @@ impl Files {
         while let Some(records) = reader.next(PIECE_BYTES).await? {
             for (offset, record) in records {
                 let (author, chunk) = (record.author(), record.chunk);
-                if let (
-                    Some(task),
-                    Stream::File(name) | Stream::EmptyFile(name) | Stream::Spans(name),
-                ) = (author.0, &chunk.stream)
-                {
-                    self.first_tasks.entry(name.clone()).or_insert(task);
-                }
                 if let Stream::File(name) = chunk.stream {
                     let file = self.files.entry((author, name)).or_default();
                     file.bytes += chunk.bytes.len() as u64;

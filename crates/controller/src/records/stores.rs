@@ -20,6 +20,8 @@ pub struct JobStores {
 /// How far a job's files have been published.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Publication {
+    /// How many of its array's tasks succeeded before it.
+    pub earlier_tasks: usize,
     pub attempts: u64,
     /// From the start of its listing.
     pub published_files: usize,

@@ -136,6 +136,9 @@ impl State {
             Key::Stores(id) => self.stores.inherit(id, decode(value)?),
             Key::Volume(_) => self.volumes.load(decode(value)?),
             Key::Publication(id) => _ = self.stores.publications.insert(id, decode(value)?),
+            Key::Publisher(id, _) => {
+                self.stores.publishers.entry(id).or_default().push(decode(value)?)
+            }
             Key::Lags => self.planner.present().inherit_lags(&decode::<Vec<_>>(value)?),
             Key::Thread(key) => {
                 entries.entry(key.job).or_default().push((key.thread, decode(value)?));

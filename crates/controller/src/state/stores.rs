@@ -22,6 +22,10 @@ const TROUBLE_SHOWN_FOR: Duration = Duration::from_secs(6);
 pub(super) struct Stores {
     jobs: BTreeMap<JobId, Arc<JobStores>>,
     pub publications: BTreeMap<JobId, Publication>,
+    /// Each array's tasks, in the order in which they began to publish.
+    pub publishers: BTreeMap<JobId, Vec<u32>>,
+    /// Each task of an array fails of this as it starts.
+    listing_errors: BTreeMap<JobId, StoreError>,
     /// What this leader has begun, or is about to.
     begun: BTreeSet<(JobId, StoreWork)>,
     due: Vec<(JobId, StoreWork)>,
@@ -63,6 +67,9 @@ impl State {
 
     pub(super) fn forget_stores(&mut self, job: JobId) {
         self.stores.troubles.remove(&job);
+        self.stores.listing_errors.remove(&job);
+        let publishers = self.stores.publishers.remove(&job).unwrap_or_default();
+        (0..publishers.len()).for_each(|nth| self.writes.delete(Key::Publisher(job, nth)));
         self.stores.begun.remove(&(job, StoreWork::List));
         if self.stores.publications.contains_key(&job) {
             self.writes.delete(Key::Publication(job));
@@ -94,7 +101,9 @@ impl State {
         self.check_session(sender)?;
         let not_yet = || Error::Unavailable(format!("job {job} has no list of remote inputs"));
         let (owner, stores) = self.stores_of(job).ok_or_else(not_yet)?;
-        if stores.listed.is_none() {
+        if let Some(error) = self.stores.listing_errors.get(&owner) {
+            self.on_store_error(job, error.clone());
+        } else if stores.listed.is_none() {
             self.stores.begin(owner, StoreWork::List);
         }
         Ok(Reply::RemoteInputs(stores.access.clone(), stores.listed.clone().ok_or_else(not_yet)?))
@@ -105,13 +114,15 @@ impl State {
         seat.map(drop).ok_or_else(|| Error::Unavailable(format!("{sender} has no session")))
     }
 
-    pub fn record_listing(&mut self, job: JobId, listed: Arc<[RemoteInput]>) {
-        if let Some((_, stores)) = self.stores_of(job) {
-            self.stores.troubles.remove(&job);
-            self.save_stores(
+    pub fn record_listing(&mut self, job: JobId, listed: Result<Arc<[RemoteInput]>, StoreError>) {
+        let Some((_, stores)) = self.stores_of(job) else { return };
+        self.stores.troubles.remove(&job);
+        match listed {
+            Ok(listed) => self.save_stores(
                 job,
                 JobStores { listed: Some(listed), ..Arc::unwrap_or_clone(stores) },
-            );
+            ),
+            Err(error) => _ = self.stores.listing_errors.insert(job, error),
         }
     }
 
@@ -130,9 +141,23 @@ impl State {
 
     /// The job has succeeded, and all its files are delivered.
     pub(super) fn begin_publication(&mut self, job: JobId) {
-        if self.has_unpublished_files(job) {
-            self.stores.begin(job, self.publishing_of(job));
+        if !self.has_unpublished_files(job) {
+            return;
         }
+        if let JobRef { job: array, task: Some(task) } = self.jobs[&job].submission.job.reference()
+            && !self.stores.publications.contains_key(&job)
+        {
+            let publishers = self.stores.publishers.entry(array).or_default();
+            let earlier_tasks = publishers.len();
+            publishers.push(task);
+            self.writes.put(Key::Publisher(array, earlier_tasks), &task);
+            self.change_publication(job, |it| Publication { earlier_tasks, ..it });
+        }
+        self.stores.begin(job, self.publishing_of(job));
+    }
+
+    pub fn first_publishers(&self, array: JobId, count: usize) -> Vec<u32> {
+        self.stores.publishers.get(&array).map_or_else(Vec::new, |all| all[..count].to_vec())
     }
 
     pub fn change_publication(

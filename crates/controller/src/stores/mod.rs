@@ -1,6 +1,7 @@
 //! The leader's work in users' stores, all of which it has nodes do.
 
 pub mod listing;
+pub mod names;
 mod publishing;
 
 use crate::leader::Leader;
@@ -50,10 +51,10 @@ async fn work_for(
             let outcome = Publisher { client, job, target, folder, parts: &parts }.run().await;
             leader.decide_at_once(|state| state.end_publication(job, outcome));
         }
-        _ => match listing::list(&client).await {
-            Ok(listed) => leader.decide_at_once(|state| state.record_listing(job, listed)),
-            Err(error) => leader.decide_at_once(|state| state.on_store_error(job, error)),
-        },
+        _ => {
+            let listed = listing::list(&client).await;
+            leader.decide_at_once(|state| state.record_listing(job, listed));
+        }
     }
 }
 

@@ -12,7 +12,6 @@ use crate::store::Segment;
 use futures::FutureExt;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tidewater_model::objects::{StoreError, Url};
-use tidewater_model::output_names::{OutputNames, author};
 use tidewater_model::{JobId, JobRef};
 use tidewater_protocol::wire::stores::{Source, StoreOp, StoreReply};
 use tokio::sync::Semaphore;
@@ -61,8 +60,8 @@ impl Publisher<'_> {
         self.client.may_repeat = before.attempts > 1;
         self.abort_uploads().await?;
         self.client.call(self.folder, StoreOp::Prepare).await?;
-        let (listing, segments) = self.client.leader.list_files(self.target.job).await?;
-        let (files, segments) = (self.choose_urls(&listing)?, &segments);
+        let (mut listing, segments) = self.client.leader.list_files(self.target.job).await?;
+        let (files, segments) = (self.choose_urls(&mut listing, before.earlier_tasks)?, &segments);
         drop(listing);
         let rest = files.into_iter().skip(before.published_files);
         let rest = Vec::from_iter(rest.map(|(url, file)| self.publish(url, file, segments)));
@@ -103,19 +102,22 @@ impl Publisher<'_> {
         Ok(())
     }
 
-    /// Of threads that chose one name the lowest keeps it, and of an array's tasks the first to deliver it.
-    fn choose_urls(&self, listing: &Files) -> Result<Vec<(Url, File)>> {
-        let (task, mut names) = (self.target.task, OutputNames::default());
-        let choose = |(thread, name, file): (u64, &str, &File)| {
-            if listing.first_task_with(name) != task {
-                names.take(name.as_ref());
-            }
-            let parts = names.choose(name, &author(task, thread), |_| false);
-            let parts =
-                parts.ok_or_else(|| format!("the name {name:?} leads out of the folder"))?;
-            Ok((self.folder.join(&parts.join("/"))?, file.clone()))
+    fn choose_urls(&self, listing: &mut Files, earlier_tasks: usize) -> Result<Vec<(Url, File)>> {
+        let JobRef { job, task } = self.target;
+        let earlier =
+            self.client.leader.decide_at_once(|state| state.first_publishers(job, earlier_tasks));
+        self.check_job()?;
+        let names = listing.published_names(&earlier, task);
+        let locate = |((_, given, file), name): ((u64, &str, &File), Option<String>)| {
+            let name = name.ok_or_else(|| format!("the name {given:?} leads out of the folder"))?;
+            Ok((self.folder.join(&name)?, file.clone()))
         };
-        listing.of_task(task).map(choose).map(|it| it.map_err(StoreError::Refused)).collect()
+        listing
+            .of_task(task)
+            .zip(names)
+            .map(locate)
+            .map(|it| it.map_err(StoreError::Refused))
+            .collect()
     }
 
     async fn publish(self, url: Url, file: File, segments: &[Segment]) -> Result<()> {
