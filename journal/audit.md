@@ -829,14 +829,14 @@ It used debug builds on crowded cores, with the nodes' folders on a tmpfs, so it
 
 ### Findings
 
-80. **An array's tasks published over each other, with status 0,** if a name was changed, as `.git` is, or looked like another's suffix. Only the unchanged name was held for the first task.
+80. **An array's tasks published over each other, with status 0,** if a name was changed, as `.git` is, or looked like another's suffix. Only the unchanged name was held for the first task (`stores/tasks-publish-over-each-other.py`).
 81. **A read failed with `EDQUOT`,** if it was the first call to hear that a chunk had been refused. A plain `fread` loop saw 32 of 80 MiB (`files/full-storage-fails-a-read.py`).
 82. **So did shortening a file,** so a program could not make room that way (`files/full-storage-fails-a-truncation.py`).
 83. **An array whose input was missing when it started hung at its second task,** and gave no reason (`stores/array-misses-its-input.py`).
 84. **A read-only shared view of a far part of a large file went stale,** with a notice. The documents admit that, but it was right before files had chunks (`files/far-view-goes-stale.py`).
 85. **`--time` counted the time until a dead node was noticed.** A job that never ran ended with status 124 (`queue/time-limit-runs-on-dead-nodes.py`).
 
-All but 83 have been fixed. With fixes for the first five, three more jobs with large files and 616 more tasks met 24 moves and faults. All were right, but one task of one second left no line or file, which led to the sixth.
+All have been fixed. After the first five, three more jobs with large files and 616 more tasks met 24 moves and faults. All were right, but one task of one second left no line or file, which led to the sixth.
 
 A job that writes until `EDQUOT` and then exits delivers none of that file, since what it still has in memory passes the limit. It fails, and says so.
 
@@ -858,4 +858,4 @@ These guesses were wrong: that a handler or another OS thread disturbs a blocked
 | the dashboard's test; the simulator's seeds; the suite's excuses | Stricter. |
 | the rest | Only new fields, new tests or another library. |
 
-**Checked,** some only in part: rows 104 and 109 to 118. The dashboard's test was only read.
+**Checked,** some only in part: rows 104 and 109 to 119. The dashboard's test was only read.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """An array that waits for another job names an input that is not there when it starts. All its tasks must fail, and say so."""
 from stores_rig import SHARED, Cluster, about, allowing, verdict
 
