@@ -85,4 +85,4 @@ Not tried under v2: real hardware, and so any latency; several nodes; containers
 | 32 ms | 0.74 to 0.87 | 0.82 |
 | 128 ms | 0.77 to 0.96 | 0.88 |
 
-Slices are now 128 ms, or less if a round would pass 8 s. They go back to 8 ms once any of the worker's threads waits for another, yields or naps, since that thread could otherwise wait a whole round.
+Slices are now 128 ms, or less if a round would pass 8 s or the worker gets under half a CPU. They go back to 8 ms once any of the worker's threads waits for another, yields or naps, since that thread could otherwise wait a whole round.

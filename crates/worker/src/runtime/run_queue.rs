@@ -142,6 +142,11 @@ impl Lines {
     }
 }
 
+/// A worker that gets a sliver of a CPU would keep its other threads waiting for seconds during one long slice.
+fn paced_slice(slice: Duration, rate_cpus: f64) -> Duration {
+    slice.min(LONG_SLICE.mul_f64((2.0 * rate_cpus).clamp(0.0, 1.0)).max(SLICE))
+}
+
 impl RunQueue {
     pub fn new(runners: usize, page: &'static SharedPage, poller: &'static Poller) -> Self {
         let runners = (0..runners).map(|_| Handle::default()).collect();
@@ -164,6 +169,7 @@ impl RunQueue {
             lines.shorten_slices();
         }
         let slice = lines.slice(self.page.waits.load(Relaxed), self.runners.len());
+        let slice = paced_slice(slice, self.page.rate());
         let turns = if slice > SLICE { lines.ready.len() / self.runners.len() } else { 0 };
         self.page.calm_round_ms.store(turns as u64 * slice.as_millis() as u64, Relaxed);
         if turn.used >= if turn.wakings > 0 { SLICE } else { slice } || yielded {
@@ -291,6 +297,12 @@ mod tests {
         }
         lines.send_to_back(slot(1), &mut turn);
         assert_eq!(lines.slice(0, 1), LONG_SLICE);
+    }
+
+    #[test]
+    fn a_long_slice_lasts_at_most_a_quarter_of_a_second_by_the_clock() {
+        let slices = [0.0, 0.125, 0.5, 8.0].map(|rate| paced_slice(LONG_SLICE, rate));
+        assert_eq!(slices, [SLICE, LONG_SLICE / 4, LONG_SLICE, LONG_SLICE]);
     }
 
     #[test]
