@@ -27,13 +27,20 @@ def answer_reads(status: int, code: str, part: float = 1) -> None:
     proxy.on_request = lambda head: error_reply(status, code) if head.startswith("GET") and CHANCE.random() < part else None
 
 
+def expect_right_sum() -> None:
+    """`run` may say why the job waits, and nothing else."""
+    status, out, err = cluster.call("run", *SUM, limit=240)
+    is_quiet = all("is waiting: its store is being tried again" in line for line in err.splitlines())
+    demand((status, out) == (0, right) and is_quiet, f"run gave {status}, {out!r} and {err!r}")
+
+
 with allowing(Cluster(), proxy.endpoint) as cluster:
     for on_reply in (lambda *_: not time.sleep(0.02)), (lambda _, piece: CHANCE.random() > len(piece) / (6 * MIB)):
         proxy.on_reply = on_reply
-        expect(cluster, SUM, 0, right)
+        expect_right_sum()
     for status, code in (503, "SlowDown"), (500, "InternalError"), (429, ""):
         answer_reads(status, code, 0.5)
-        expect(cluster, SUM, 0, right)
+        expect_right_sum()
 
     answer_reads(503, "SlowDown")
     job, cancelled = cluster.detach(*SUM), cluster.detach(*SUM)
