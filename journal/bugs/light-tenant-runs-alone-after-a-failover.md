@@ -11,5 +11,6 @@ spread, so its tenant no longer kept its part of each node.
 
 **Test.** `a_tenant_keeps_its_part_though_the_planner_has_never_seen_it_run`.
 
-**What is left.** A log of the planner's state showed a second way in: a restored thread's waits confirm the presumption, for three to five
+**A second cause.** A log of the planner's state showed a second way in: a restored thread's waits confirm the presumption, for three to five
 seconds at a time. Ignoring waits during a restore was tried, and undone. Four campaigns with that were 5.1 to 10.3% out, and ten without it 1.5 to 9.8%.
+The reading itself was wrong: a worker counted waits for its node too. It now counts only sends and receives.

@@ -229,3 +229,24 @@ fn a_tenant_keeps_its_part_though_the_planner_has_never_seen_it_run() {
     }
     assert_eq!(world.planner.expected(NodeId(0)).len(), 2);
 }
+
+#[test]
+fn a_tenant_is_owed_no_more_for_an_outage_because_its_rivals_threads_had_no_node() {
+    let mut world = World::uniform(2, 0.25, &[1.0, 3.0]);
+    let [light, heavy] = [0, 1].map(|tenant| world.submit(tenant, 4, MB, Habit::Busy));
+    world.run(30.0);
+    world.lose(1);
+    let jobs = vec![JobLoad { job: light, threads: 1, restoring_threads: 1, ..JobLoad::default() }];
+    let report = Report { jobs, ..Report::default() };
+    world.fail_over();
+    for (job, rank) in (0..4).map(|rank| (heavy, rank)).chain((1..4).map(|rank| (light, rank))) {
+        world.planner.locate(ThreadKey { job, thread: ThreadId(rank) }, None);
+    }
+    for _ in 0..40 {
+        world.now += Duration::from_millis(100);
+        world.planner.report(world.now, NodeId(0), &report);
+        world.planner.plan(world.now);
+    }
+    let lags = world.planner.lags();
+    assert!((lags[0].1 - lags[1].1 / 3.0).abs() < 0.05, "{lags:?}");
+}
