@@ -292,6 +292,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [An input came back after the file that replaced it was removed](bugs/replaced-input-comes-back.md)
 - [An input's empty folder did not exist for the job](bugs/empty-input-folder.md)
 - [An old crash of a receiver that polls slowly made an allocation hang](bugs/old-crash-hangs-an-allocation.md)
+- [An outage was owed to one tenant](bugs/an-outage-is-owed-to-one-tenant.md)
 - [An upload that was tried again was charged for each try, and that failed its tenant's other job](bugs/retried-upload-kills-a-job.md)
 - [Another tenant's replay could keep a request for memory waiting for ever](bugs/replay-holds-up-other-tenants.md)
 - [Blank flags for a target hid a project's own, and `--config` hid Tidewater's](bugs/blank-flags-hide-the-projects.md)

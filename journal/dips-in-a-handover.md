@@ -39,6 +39,10 @@ Starts no longer read the job's files back, which took 10 ms. Recording the hold
 
 Pacing left 4 to 5% of a node's own cores idle. A tenant that is nearly alone there now goes unpaced: in `spike-cores-half` the owner's nodes used 1.88 to 1.92 of their two cores, and `idle` was 0.016.
 
+One full `spike-cores` with every remedy had a `net_error` of 0.094, `working_s` 4.5 and `net_lapses` 0.047. An earlier run without them had 0.105, 6.8 and 0.28. Some of the first gain is
+accounting: such nodes now charge all timed checkpoint work to its tenant. But `regrow_s` rose from 3.0 to 21.9, since most threads went back cold, with 6.7 GiB. The cause
+was not traced. One run of 3c84cc3 had 12.4.
+
 ## What did not help random loads
 
 On the model, 63 of 120 loads missed P4 (`--fit 24,16`, seeds 7000 to 7119).
