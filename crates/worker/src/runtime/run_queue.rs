@@ -143,8 +143,10 @@ impl Lines {
 }
 
 /// A worker that gets a sliver of a CPU would keep its other threads waiting for seconds during one long slice.
+/// The program can write over the rate, so that may be no number at all.
 fn paced_slice(slice: Duration, rate_cpus: f64) -> Duration {
-    slice.min(LONG_SLICE.mul_f64((2.0 * rate_cpus).clamp(0.0, 1.0)).max(SLICE))
+    let paced = Duration::try_from_secs_f64(2.0 * rate_cpus * LONG_SLICE.as_secs_f64());
+    slice.min(paced.unwrap_or(SLICE).max(SLICE))
 }
 
 impl RunQueue {
@@ -303,6 +305,12 @@ mod tests {
     fn a_long_slice_lasts_at_most_a_quarter_of_a_second_by_the_clock() {
         let slices = [0.0, 0.125, 0.5, 8.0].map(|rate| paced_slice(LONG_SLICE, rate));
         assert_eq!(slices, [SLICE, LONG_SLICE / 4, LONG_SLICE, LONG_SLICE]);
+    }
+
+    #[test]
+    fn a_forged_rate_gives_a_short_slice() {
+        let slices = [f64::NAN, -1.0, f64::INFINITY].map(|rate| paced_slice(LONG_SLICE, rate));
+        assert_eq!(slices, [SLICE; 3]);
     }
 
     #[test]
