@@ -29,6 +29,8 @@ pub const PUNCH_HOLE: FallocateFlags = FallocateFlags::PUNCH_HOLE.union(Fallocat
 /// A fault should stay short, and the node frees the rest if the room has shrunk. But the oldest blocks may
 /// be those that the node has freed, so the cache can grow back by one block for every so many of them.
 const MOST_FREED_AT_ONCE: usize = 128;
+/// The kernel refuses to collapse a span while a page of it is locked, as in another runner's fault.
+const COLLAPSE_TRIES: usize = 4;
 
 pub struct FileCache {
     pub memory: File,
@@ -160,7 +162,9 @@ impl FileCache {
     pub fn promote_one(&self) -> bool {
         let Guard::Faults(_, blocks) = &self.guard else { return false };
         let Ok(mut blocks) = blocks.try_lock() else { return false };
-        blocks.next_to_promote().map(huge_pages::collapse).is_some()
+        let Some(start) = blocks.next_to_promote() else { return false };
+        let _ = (0..COLLAPSE_TRIES).any(|_| huge_pages::collapse(start).is_ok());
+        true
     }
 
     pub fn has_loaded_within(&self, time: Duration) -> bool {
