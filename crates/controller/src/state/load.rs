@@ -55,9 +55,12 @@ impl State {
                 state.directory.stop_job(id, outcome);
             }
             state.planner.present().add_job(spec);
+            let mut ended_ranks = 0;
             for (thread, entry) in state.directory.entries(id) {
                 state.planner.present().locate(ThreadKey { job: id, thread }, entry.living_on());
+                ended_ranks += u64::from(entry.exited && thread.rank().is_some());
             }
+            state.planner.present().inherit_ended_ranks(id, ended_ranks);
             state.published.recoveries.insert(id, recoveries);
         }
         if format < FORMAT {

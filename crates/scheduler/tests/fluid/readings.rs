@@ -250,3 +250,29 @@ fn a_tenant_is_owed_no_more_for_an_outage_because_its_rivals_threads_had_no_node
     let lags = world.planner.lags();
     assert!((lags[0].1 - lags[1].1 / 3.0).abs() < 0.05, "{lags:?}");
 }
+
+#[test]
+fn ranks_that_ended_before_a_failover_are_owed_nothing() {
+    let [if_lost, if_ended] = [0, 4].map(|ended_ranks| {
+        let mut world = World::uniform(2, 0.25, &[1.0, 3.0]);
+        let [job, absent] = [0, 1].map(|tenant| world.submit(tenant, 4, MB, Habit::Busy));
+        world.run(30.0);
+        world.fail_over();
+        for rank in 0..4 {
+            world.planner.locate(ThreadKey { job: absent, thread: ThreadId(rank) }, None);
+        }
+        world.planner.inherit_ended_ranks(absent, ended_ranks);
+        let activity = Activity { cpus: 0.25, runnable: 2.0, busy: 1.0, waits_per_s: 0.0 };
+        let load = JobLoad { job, threads: 2, runnable: 2.0, activity, ..JobLoad::default() };
+        let mut report = Report { jobs: vec![load], ..Report::default() };
+        let tenant = world.planner.lags()[0].0;
+        for step in 0..40 {
+            world.now += Duration::from_millis(100);
+            report.cpu.used = vec![(tenant, Duration::from_millis(25) * step)];
+            (0..2).for_each(|node| world.planner.report(world.now, NodeId(node), &report));
+            world.planner.plan(world.now);
+        }
+        world.planner.lags()[1].1
+    });
+    assert!(if_lost > 0.2 && if_ended < 0.05, "it was owed {if_lost} and {if_ended}");
+}
