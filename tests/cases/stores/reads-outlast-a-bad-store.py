@@ -35,9 +35,10 @@ def expect_right_sum() -> None:
 
 
 with allowing(Cluster(), proxy.endpoint) as cluster:
-    for on_reply in (lambda *_: not time.sleep(0.02)), (lambda _, piece: CHANCE.random() > len(piece) / (6 * MIB)):
-        proxy.on_reply = on_reply
-        expect_right_sum()
+    proxy.on_reply = lambda *_: not time.sleep(0.02)
+    expect(cluster, SUM, 0, right)
+    proxy.on_reply = lambda _, piece: CHANCE.random() > len(piece) / (6 * MIB)
+    expect_right_sum()
     for status, code in (503, "SlowDown"), (500, "InternalError"), (429, ""):
         answer_reads(status, code, 0.5)
         expect_right_sum()
