@@ -27,6 +27,18 @@ These are single runs of `spike-half` on a crowded host, so they show no one cha
 | with the first three remedies and the fifth | 52.2 | 5.8 | 0.053 | 0.046 | 0.073 |
 | with all, and huge pages | 2.8 | 3.1 | 0.028 | 0.031 | 0.098 |
 
+The full `spike` ran three times for each commit, in turn, on an idle VM. The second also has huge pages and cheaper wakings, so this is the gain of all together.
+
+| | 3c84cc3 | e36b265e |
+|---|---|---|
+| `share_first_s` | 1.8, 2.0, 2.0 | 0.25, 0.25, 0.25 |
+| `net_handover_s` | 2.5, 3.9, 6.0 | 3.6, 3.3, 4.9 |
+| `working_s` | 2.5, 3.6, 2.5 | 3.6, 3.3, 3.8 |
+| `net_error` | 0.091, 0.085, 0.066 | 0.066, 0.058, 0.065 |
+| `pause_p99_ms` | 929, 1,356, 1,131 | 279, 184, 209 |
+
+So the handover as a whole is no shorter. The owner has its share sooner, and the borrower is back at work later.
+
 One full `spike` without the last two remedies ran on a VM whose host took 3 to 7 of its 32 cores. It missed P4 at 0.19. The borrower fell behind, took more machines, and was never packed.
 
 ## Short jobs

@@ -63,6 +63,10 @@ So a node times those writes, and falls back to small pages while they are slow.
 On 32 cores with a busy host, twelve moves of each kind took 2.4 to 3.7 s of CPU with small pages, and 2.6 to 3.4 with about half in huge ones.
 So no gain is shown, and the target of 0.9 times a plain TCP copy is missed.
 
+## Refusals
+
+The kernel may refuse a collapse for a moment. With one try, 12 jobs on a busy machine lost 21 of their inputs' 576 spans for good, and one job lost four. With four tries they lost four in all.
+
 ## Not done
 
 Each worker still has its own cache, and an input's first touch costs what it did. The stack, and files that a thread has written, are not promoted.
