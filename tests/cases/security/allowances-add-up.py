@@ -15,6 +15,11 @@ for tenants, memory, why in (1, "2GiB", "past their allowance"), (6, "256MiB", "
         until(lambda: len(cluster.family("node0")) == 7, 60) or cannot_tell("the jobs did not all start")
         for at in range(tenants):
             cluster.call("tenant", "set", f"t{at}", "--max-memory", "32MiB")
+        # Two that began early would fill the node, and the other four would never be granted their 4 MiB.
+        until(lambda: all("ready" in cluster.call("logs", job)[1] for job in jobs), 60) or cannot_tell("the jobs did not all get ready")
+        for pid in cluster.family("node0")[1:]:
+            with open(f"/proc/{pid}/mem", "r+b") as worker:
+                os.pwrite(worker.fileno(), b"\1", 41 << 40)
         if not until(lambda: why in cluster.log("node0"), 40):
             verdict(False, f"the workers of {tenants} tenants kept their memory")
 verdict(True, "both times a worker was killed")
