@@ -20,6 +20,7 @@ mod cache_layout;
 mod cached_blocks;
 mod checksums;
 mod chute;
+mod clean_spans;
 mod cpu;
 mod file_cache;
 mod frame;

@@ -4,6 +4,7 @@
 //! waits on the page, and takes the load as a claim.
 
 use crate::chute::Chute;
+use crate::clean_spans::CleanSpans;
 use crate::kernel::{futex_wake, lease_clock};
 use crate::thread_times::ThreadTimes;
 use rustix::fs::{MemfdFlags, SealFlags};
@@ -66,6 +67,7 @@ pub struct Fields {
     /// How long a thread waits between its turns while all of them only compute, and otherwise zero.
     pub calm_round_ms: AtomicU64,
     pub chute: Chute,
+    pub clean_spans: CleanSpans,
 }
 
 // `tests/programs/native/hostile.c` writes to this word.

@@ -41,6 +41,5 @@ with Cluster(nodes=2, cpus=1) as cluster:
     os.kill(cluster.family(there)[1], signal.SIGKILL)
     time.sleep(1)
     await_huge_pages("a restore")
-    # Each of the move's scans may catch one span while it is being promoted, and send that whole.
-    verdict(0 < saved < 1 and 0 < moved % 2 < 1 and moved < 5 and held < 70 and not cluster.listing("jobs")[0]["ended_at"],
+    verdict(0 < saved < 1 and 0 < moved < 1 and held < 70 and not cluster.listing("jobs")[0]["ended_at"],
             f"of 49 MiB that were touched, the worker held {held}, a checkpoint sent {saved:.2f}, and a warm move {moved:.2f}")

@@ -11,6 +11,7 @@ use crate::kernel::{
     read_clock,
     userfault::Userfault,
 };
+use crate::shared_page::SharedPage;
 use parking_lot::Mutex;
 use rustix::process::Pid;
 use std::os::unix::{fs::FileExt, net::UnixDatagram};
@@ -49,6 +50,7 @@ struct Inner {
     /// Where the worker leaves its `Handles`.
     hatch: Mutex<Option<UnixDatagram>>,
     handles: OnceLock<Handles>,
+    page: Arc<SharedPage>,
 }
 
 /// Unlike a process id, these can never come to mean another process.
@@ -60,12 +62,18 @@ struct Handles {
 }
 
 impl Memory {
-    pub(super) fn new(pid: Pid, child: Weak<Child>, hatch: UnixDatagram) -> Self {
+    pub(super) fn new(
+        pid: Pid,
+        child: Weak<Child>,
+        hatch: UnixDatagram,
+        page: Arc<SharedPage>,
+    ) -> Self {
         Self(Arc::new(Inner {
             pid,
             child,
             hatch: Mutex::new(Some(hatch)),
             handles: OnceLock::new(),
+            page,
         }))
     }
 
@@ -78,13 +86,23 @@ impl Memory {
     /// The same, but written pages among `spared` may go on counting as written. That saves the thread a
     /// fault on each.
     pub fn scan_sparing(&self, extents: &[Extent], spared: &PageSet) -> io::Result<Scan> {
+        self.0.page.clean_spans.while_scanning(|clean| self.scan_around(extents, spared, clean))
+    }
+
+    /// Pages among `clean` are spared, and count as unwritten whatever the kernel says.
+    fn scan_around(
+        &self,
+        extents: &[Extent],
+        spared: &PageSet,
+        clean: &PageSet,
+    ) -> io::Result<Scan> {
         /// A shorter run is not worth the two more system calls.
         const LEAST_SPARED_BYTES: usize = 16 * PAGE;
         let Handles { pagemap, tracker, .. } = self.handles()?;
         let range = |it: &Extent| in_extent_space(it.base..it.base.saturating_add(it.len));
         let all: PageSet = extents.iter().map(range).collect::<io::Result<_>>()?;
         let spared = spared.runs().iter().filter(|run| run_bytes(run) >= LEAST_SPARED_BYTES);
-        let spared = all.intersection(&spared.cloned().collect());
+        let spared = all.intersection(&spared.chain(clean.runs()).cloned().collect());
         let parts = [(all.difference(&spared), Writes::Take), (spared, Writes::Peek)];
         let (mut present, mut written, mut has_zeros) = (Vec::new(), Vec::new(), false);
         for (range, writes) in
@@ -104,7 +122,11 @@ impl Memory {
             }
         }
         pagemap.check_alive()?;
-        Ok(Scan { present: present.into(), written: written.into(), has_zeros })
+        Ok(Scan {
+            present: present.into(),
+            written: PageSet::from(written).difference(clean),
+            has_zeros,
+        })
     }
 
     /// Copies `pages`, in order, into `bytes`. The thread may be running: a page that it has

@@ -177,7 +177,7 @@ impl Worker {
         let (sender, receiver) =
             channel::open(channel, &greeting, (page.clone(), doorbell), setup.backlogs)?;
         let child = Arc::new(child);
-        let memory = Memory::new(pid, Arc::downgrade(&child), hatch);
+        let memory = Memory::new(pid, Arc::downgrade(&child), hatch, page.clone());
         Ok((
             Self {
                 _child: child,

@@ -46,6 +46,10 @@ pub fn read_clock(clock: libc::clockid_t) -> io::Result<Duration> {
     Ok(Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
 }
 
+pub fn own_cpu_time() -> Duration {
+    read_clock(libc::CLOCK_THREAD_CPUTIME_ID).expect("a kernel thread can read its own clock")
+}
+
 /// Turns the C convention of a negative result and `errno` into a `Result`.
 pub fn check(result: impl Into<i64>) -> io::Result<u64> {
     u64::try_from(result.into()).map_err(|_| io::Error::last_os_error())

@@ -11,7 +11,7 @@ use super::porter::{PORTER, Porter};
 use super::slot::{Seat, Slot};
 use crate::chute::Door;
 use crate::cpu::{INTERRUPT_SIGNAL, Station};
-use crate::kernel::{check, lease_clock, read_clock, timespec};
+use crate::kernel::{check, lease_clock, own_cpu_time, timespec};
 use crate::probe::can_mask_cpuid;
 use crate::thread::Standing;
 use std::sync::{Arc, atomic::Ordering::*};
@@ -53,10 +53,6 @@ enum Leaving {
     Stopped,
     Interrupted,
     Yielded,
-}
-
-fn own_cpu_time() -> Duration {
-    read_clock(libc::CLOCK_THREAD_CPUTIME_ID).expect("a kernel thread can read its own clock")
 }
 
 impl Runner {

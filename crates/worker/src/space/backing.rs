@@ -8,6 +8,8 @@
 
 mod huge;
 
+pub use huge::Density;
+
 use crate::kernel::huge_pages;
 use crate::kernel::tracker::{Tracker, touched_parts};
 use huge::HugePages;

@@ -6,6 +6,9 @@
 //! rest, such as promoting again what was written after a checkpoint, has a small share of its time.
 
 use super::Space;
+use super::backing::Density;
+use crate::clean_spans::CleanSpans;
+use crate::kernel::own_cpu_time;
 use std::collections::BTreeSet;
 use std::{mem, time::Duration};
 use tidewater_model::{HUGE_PAGE_BYTES, LARGE_MEMORY_BYTES};
@@ -57,7 +60,7 @@ impl Promotion {
 
 impl Space {
     /// The thread has run for that long.
-    pub fn promote_pages(&mut self, run_time: Duration) {
+    pub fn promote_pages(&mut self, run_time: Duration, clean_spans: &CleanSpans) {
         let state = &mut self.promotion;
         state.run_time += run_time;
         if state.run_time < PERIOD || !self.backing.may_have_huge_pages() {
@@ -67,13 +70,13 @@ impl Space {
         state.credit_s = (state.credit_s + run_time.as_secs_f64() / SHARE).min(MOST_CREDIT_S);
         state.step_s = (state.step_s + run_time.as_secs_f64() / FULL_SHARE).min(LONGEST_STEP_S);
         state.rest_left = state.rest_left.saturating_sub(run_time);
-        let mut now = crate::lease_clock();
+        let mut now = own_cpu_time();
         while self.promotion.step_s > 0.0 && self.promotion.credit_s > 0.0 {
             let work = match self.promote_input() {
-                Work::None => self.promote_own(),
+                Work::None => self.promote_own(clean_spans),
                 work => work,
             };
-            let before = mem::replace(&mut now, crate::lease_clock());
+            let before = mem::replace(&mut now, own_cpu_time());
             let spent_s = (now - before).as_secs_f64();
             self.promotion.step_s -= spent_s;
             match work {
@@ -94,7 +97,7 @@ impl Space {
         }
     }
 
-    fn promote_own(&mut self) -> Work {
+    fn promote_own(&mut self, clean_spans: &CleanSpans) -> Work {
         let is_large = self.layout.used_bytes >= LARGE_MEMORY_BYTES;
         if !is_large || self.missing.is_faulting || !self.promotion.rest_left.is_zero() {
             return Work::None;
@@ -116,8 +119,16 @@ impl Space {
             state.are_dense.insert(start);
             return Work::OnCredit;
         }
+        let mut promote = || self.backing.promote(start, density);
+        let promoted = match density {
+            Density::NearlyAllWritten => Some(promote()),
+            Density::FullAndUnwritten => clean_spans.while_named(start, promote),
+        };
+        let Some(promoted) = promoted else {
+            state.cursor = start;
+            return Work::None;
+        };
         // A failure may leave addresses where any touch brings a huge page, so the worker must not go on.
-        let promoted = self.backing.promote(start, density);
         promoted.expect("the worker is at its limit of mappings; raise vm.max_map_count");
         if state.promoted_bytes >= self.layout.used_bytes {
             return Work::OnCredit;

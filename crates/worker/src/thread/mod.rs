@@ -364,7 +364,7 @@ impl Thread {
         self.state.process.add_cpu_time(time);
         self.io.add_cpu_time(time);
         self.space.tend_tables(time);
-        self.space.promote_pages(time);
+        self.space.promote_pages(time, &self.program.page.clean_spans);
         self.use_time_slice(time);
     }
 
