@@ -3,6 +3,8 @@
 //! The programs are in `scenarios/peers`. A peer that is not installed is an error that says how
 //! to install it.
 
+mod criu;
+mod moves;
 mod open_mpi;
 mod preemption;
 mod ray;
@@ -14,7 +16,7 @@ use crate::places;
 use anyhow::{Context, Result, ensure};
 use std::{path::PathBuf, process::Command};
 
-pub const PARTS: [(&str, Measure); 10] = [
+pub const PARTS: [(&str, Measure); 11] = [
     ("halo", open_mpi::halo),
     ("ping-pong", open_mpi::ping_pong),
     ("one-machine", open_mpi::ping_pong_on_one_machine),
@@ -23,6 +25,7 @@ pub const PARTS: [(&str, Measure); 10] = [
     ("seismic-4", open_mpi::seismic::<4>),
     ("seismic-16", open_mpi::seismic::<16>),
     ("uneven", open_mpi::uneven),
+    ("criu", criu::moves),
     ("ray", ray::moves),
     ("slurm", preemption::compare),
 ];

@@ -1,15 +1,16 @@
 //! A stateful worker changes nodes, timed from asking until it can work again.
 
-use super::{source, stdout};
+use super::{
+    moves::{REPEATS, SIZES, cold_ms},
+    source, stdout,
+};
 use crate::{
-    micro::{Bench, Results, median, rig::timed},
+    micro::{Bench, Results, median},
     run::native::fields,
 };
 use anyhow::{Context, Result};
 use std::{env, process::Command};
 
-const REPEATS: usize = 3;
-const SIZES: [(&str, usize); 3] = [("64kib", 64), ("8mib", 8 << 10), ("500mib", 500 << 10)];
 const REMEDY: &str = "this needs Ray: `pip install ray numpy`, and if that is in a virtual \
     environment, set TIDEWATER_PYTHON to its python";
 
@@ -19,13 +20,7 @@ pub fn moves(bench: &Bench, results: &mut Results) -> Result<()> {
     let printed = stdout(python.args(SIZES.map(|(_, kib)| kib.to_string()))).context(REMEDY)?;
     let rig = bench.rig(2, 2.0)?;
     for (name, kib) in SIZES {
-        let launch = bench.launch(1, &format!("probe hold --seed {{seed}} --kib {kib}"))?;
-        let mut ours = Vec::new();
-        for _ in 0..REPEATS {
-            let job = rig.avoiding(1..2, || rig.hold(&launch))?;
-            ours.push(1e3 * timed(|| rig.place(job, [0], 1))?.0);
-            rig.cancel(job)?;
-        }
+        let ours = Result::<Vec<f64>>::from_iter((0..REPEATS).map(|_| cold_ms(bench, &rig, kib)))?;
         let ray = |way| {
             Result::<Vec<f64>, _>::from_iter(
                 fields(&printed, &format!("{way}_{kib}")).map(str::parse),
