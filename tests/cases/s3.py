@@ -19,14 +19,15 @@ from rig import SCRATCH, cannot_tell, skip, until
 
 
 class S3Server:
-    """rclone, which checks signatures, and keeps `s3://bucket/KEY` as the file `self.bucket / KEY`."""
+    """rclone, which checks signatures, and keeps `s3://bucket/KEY` as the file `self.bucket / KEY`. With a folder of `keys`, it speaks HTTPS."""
 
-    def __init__(self, folder: Path = SCRATCH / "s3") -> None:
+    def __init__(self, folder: Path = SCRATCH / "s3", keys: Path | None = None) -> None:
         usage = shutil.which("rclone") and subprocess.run(["rclone", "serve", "s3", "--help"], capture_output=True, check=False).stdout
         if not usage or b"--auth-key" not in usage:
             skip("there is no rclone that can serve S3; `cargo xtask test` fetches one")
         self.port, self._claim = claim_ports()
-        self.endpoint, self.bucket = f"http://127.0.0.1:{self.port}", folder / "bucket"
+        self.endpoint, self.bucket = f"{'https' if keys else 'http'}://127.0.0.1:{self.port}", folder / "bucket"
+        self._tls = [f"--cert={keys}/cert.pem", f"--key={keys}/key.pem"] if keys else []
         self.key_id, self.secret = secrets.token_hex(10), secrets.token_hex(20)
         self.bucket.mkdir(parents=True)
         self.start()
@@ -34,7 +35,7 @@ class S3Server:
         self.use(self.endpoint)
 
     def start(self) -> None:
-        words = ["--config=", f"--addr=127.0.0.1:{self.port}", f"--auth-key={self.key_id},{self.secret}"]
+        words = ["--config=", f"--addr=127.0.0.1:{self.port}", f"--auth-key={self.key_id},{self.secret}", *self._tls]
         with open(SCRATCH / "s3.log", "a") as log:
             self.process = subprocess.Popen(["rclone", "serve", "s3", *words, self.bucket.parent], stdout=log, stderr=log)
         if not until(self._is_listening, 30):
