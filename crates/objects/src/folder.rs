@@ -94,12 +94,6 @@ impl SharedFile {
         self.open_root()?.remove_dir_all(self.staging_path(&writer))
     }
 
-    pub fn put(&self, writer: Writer, contents: Vec<Bytes>) -> io::Result<()> {
-        let upload = self.begin(writer)?;
-        self.put_part(upload.clone(), 0, 0, contents)?;
-        self.complete(upload, Vec::new())
-    }
-
     /// An upload's id is its path. No two share one, or the first to finish could publish the other's half.
     pub fn begin(&self, writer: Writer) -> io::Result<String> {
         let path = self.staging_path(&writer).join(format!("{:032x}", rand::random::<u128>()));

@@ -5,6 +5,7 @@
 //!   credentials are never used, and no redirect or link leads out.
 //! - A read gives the bytes of the version that was asked for, or fails.
 //! - A file appears under its name whole, or not at all.
+//! - Only an open upload can publish, so an attempt that was delayed cannot replace a later file.
 //! - No error holds a credential.
 //!
 //! Each method makes one attempt, which is safe to [repeat](retry).
@@ -93,11 +94,6 @@ impl Location {
             Backend::S3(_) => Ok(()),
             Backend::Folder(folder) => on_thread(folder, |it| it.clean_up(writer)).await,
         }
-    }
-
-    /// Publishes a small file.
-    pub async fn put(&self, writer: Writer, contents: Vec<Bytes>) -> Result<()> {
-        dispatch!(self.put(writer, contents))
     }
 
     /// Whether this writer is known to have published the file.

@@ -107,11 +107,6 @@ impl S3Object {
         Ok(())
     }
 
-    pub async fn put(&self, writer: Writer, contents: Vec<Bytes>) -> Result<()> {
-        let (payload, options) = (contents.into_iter().collect(), tagged(writer).into());
-        self.explained(self.bucket.put_opts(&self.key, payload, options).await).map(drop)
-    }
-
     pub async fn is_published(&self, writer: Writer) -> Result<bool> {
         let head = GetOptions { head: true, ..<_>::default() };
         match self.explained(self.bucket.get_opts(&self.key, head).await) {

@@ -76,7 +76,8 @@ async fn no_link_leads_out_of_the_allowed_folder() {
         let file = shared(dir, path).unwrap();
         assert!(matches!(file.list(9).await, Err(StoreError::Refused(_))));
         assert!(matches!(read(&file, object(), 0..1).await, Err(StoreError::Refused(_))));
-        assert!(matches!(file.put(writer(dir).await, vec![]).await, Err(StoreError::Refused(_))));
+        let upload = file.begin(writer(dir).await).await.unwrap();
+        assert!(matches!(file.complete(upload, vec![]).await, Err(StoreError::Refused(_))));
     }
     assert!(matches!(shared(dir, "ours/").unwrap().list(9).await, Err(StoreError::Refused(_))));
     assert_eq!(fs::read(dir.join("theirs")).unwrap(), b"secret");

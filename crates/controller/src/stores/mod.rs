@@ -66,8 +66,6 @@ pub struct StoreClient<'a> {
     job: JobId,
     /// Is told why a store is unavailable, and says whether to try again.
     carries_on: &'a (dyn Fn(&str) -> bool + Sync),
-    /// Another client may have published some of the job's files.
-    may_repeat: bool,
 }
 
 impl<'a> StoreClient<'a> {
@@ -77,19 +75,14 @@ impl<'a> StoreClient<'a> {
         job: JobId,
         carries_on: &'a (dyn Fn(&str) -> bool + Sync),
     ) -> Self {
-        Self { leader, stores, job, carries_on, may_repeat: false }
+        Self { leader, stores, job, carries_on }
     }
 
     pub async fn call(&self, url: &Url, op: StoreOp) -> Result<StoreReply, StoreError> {
         let &JobStores { tenant, ref access, ref output, .. } = self.stores;
         let writer = output.clone().map(|folder| Writer { tag: self.job.to_string(), folder });
-        let (access, url, is_repeat) = (access.clone(), url.clone(), self.may_repeat);
-        let mut call = StoreCall { tenant, access, url, op, writer, is_repeat };
-        let attempt = || {
-            let this = call.clone();
-            call.is_repeat = true;
-            self.ask_any_node(this)
-        };
+        let call = StoreCall { tenant, access: access.clone(), url: url.clone(), op, writer };
+        let attempt = || self.ask_any_node(call.clone());
         match tidewater_objects::retry(attempt, self.carries_on).await? {
             StoreReply::NoChunk => {
                 Err(StoreError::Unavailable("no node gives a part of a file just now".into()))

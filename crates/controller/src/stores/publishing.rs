@@ -3,6 +3,9 @@
 //! The files are final by then, so every attempt writes the same bytes. The leader cuts each file into parts, and
 //! nodes read the chunks and send them. The catalog has how far that has got and which uploads are open, so a new
 //! leader aborts those, and goes on from there.
+//!
+//! Invariant: every file, however small, goes by an upload that is closed before the job ends. A node that was paused
+//! can then do nothing with an old request, whereas a plain `PUT` would replace a later job's file.
 
 use super::StoreClient;
 use crate::error::Error;
@@ -55,16 +58,21 @@ impl Publisher<'_> {
         outcome
     }
 
-    async fn publish_rest(mut self) -> Result<()> {
+    async fn publish_rest(self) -> Result<()> {
         let before = self.record(|it| Publication { attempts: it.attempts + 1, ..it }).await?;
-        self.client.may_repeat = before.attempts > 1;
+        let is_repeat = before.attempts > 1;
         self.abort_uploads().await?;
         self.client.call(self.folder, StoreOp::Prepare).await?;
         let (mut listing, segments) = self.client.leader.list_files(self.target.job).await?;
         let (files, segments) = (self.choose_urls(&mut listing, before.earlier_tasks)?, &segments);
         drop(listing);
         let rest = files.into_iter().skip(before.published_files);
-        let rest = Vec::from_iter(rest.map(|(url, file)| self.publish(url, file, segments)));
+        let rest = Vec::from_iter(rest.map(|(url, file)| async move {
+            match is_repeat && self.is_published(&url).await? {
+                true => Ok(()),
+                false => self.publish(&url, file, segments).await,
+            }
+        }));
         let mut published =
             stream::iter(rest).buffered(FILES_AT_ONCE).try_ready_chunks(FILES_AT_ONCE);
         while let Some(more) = published.try_next().await.map_err(|error| error.1)? {
@@ -120,20 +128,18 @@ impl Publisher<'_> {
             .collect()
     }
 
-    async fn publish(self, url: Url, file: File, segments: &[Segment]) -> Result<()> {
-        let (client, url) = (self.client, &url);
+    async fn is_published(&self, url: &Url) -> Result<bool> {
+        let reply = self.client.call(url, StoreOp::IsPublished).await?;
+        Ok(matches!(reply, StoreReply::IsPublished(true)))
+    }
+
+    async fn publish(self, url: &Url, file: File, segments: &[Segment]) -> Result<()> {
+        let client = self.client;
         let part_bytes = part_bytes(file.bytes);
         let pieces = Pieces::new(client.leader.store.clone(), segments.into(), file.records);
-        let mut cutter = Cutter { pieces, rest: None, left_bytes: file.bytes };
-        if file.bytes <= part_bytes {
-            let _permit = self.parts.acquire().await;
-            return client
-                .call(url, StoreOp::Put(cutter.take(&self, part_bytes).await?))
-                .await
-                .map(drop);
-        }
+        let cutter = Cutter { pieces, rest: None, left_bytes: file.bytes };
         let StoreReply::Id(upload) = &client.call(url, StoreOp::Begin).await? else {
-            return Ok(());
+            return Err(super::odd_reply());
         };
         self.record(|it| it.with_upload(url, Some(upload))).await?;
         let parts = stream::try_unfold((cutter, 0), |(mut cutter, nth)| async move {
@@ -163,7 +169,11 @@ impl Publisher<'_> {
             parts.boxed().try_buffer_unordered(PARTS_AT_ONCE).boxed().try_collect().await?;
         etags.sort_unstable();
         let parts = etags.into_iter().map(|(_, etag)| etag).collect();
-        client.call(url, StoreOp::Complete { upload: upload.clone(), parts }).await?;
+        match client.call(url, StoreOp::Complete { upload: upload.clone(), parts }).await {
+            // The reply to an earlier attempt was lost.
+            Err(StoreError::Missing(_)) if self.is_published(url).await? => {}
+            outcome => drop(outcome?),
+        }
         self.record(|it| it.with_upload(url, None)).await.map(drop)
     }
 }

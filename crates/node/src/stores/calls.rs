@@ -25,12 +25,6 @@ async fn carry_out(
 ) -> Result<StoreReply, StoreError> {
     let location = Location::open(&call.access, &call.url)?;
     let writer = call.writer.ok_or(StoreError::Refused("the job has no output URL".into()));
-    if call.is_repeat
-        && matches!(call.op, StoreOp::Put(_) | StoreOp::Begin | StoreOp::Complete { .. })
-        && location.is_published(writer.clone()?).await?
-    {
-        return Ok(Done);
-    }
     match call.op {
         StoreOp::List { most } => location.list(most).await.map(StoreReply::Objects),
         StoreOp::Prepare => location.prepare(writer?).await.and(Ok(Done)),
@@ -38,10 +32,7 @@ async fn carry_out(
         StoreOp::Begin => location.begin(writer?).await.map(Id),
         StoreOp::Complete { upload, parts } => location.complete(upload, parts).await.and(Ok(Done)),
         StoreOp::Abort { upload } => location.abort(upload).await.and(Ok(Done)),
-        StoreOp::Put(contents) => match gather(node, flow, contents).await {
-            Some(contents) => location.put(writer?, contents).await.and(Ok(Done)),
-            None => Ok(NoChunk),
-        },
+        StoreOp::IsPublished => location.is_published(writer?).await.map(StoreReply::IsPublished),
         StoreOp::PutPart { upload, nth, offset, contents } => {
             match gather(node, flow, contents).await {
                 Some(contents) => location.put_part(upload, nth, offset, contents).await.map(Id),

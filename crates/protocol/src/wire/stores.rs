@@ -16,8 +16,6 @@ pub struct StoreCall {
     pub op: StoreOp,
     /// Set if the job has an output URL.
     pub writer: Option<Writer>,
-    /// An earlier attempt may have published the file.
-    pub is_repeat: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,7 +26,7 @@ pub enum StoreOp {
     /// These two come before and after a writer's files, and are for its folder.
     Prepare,
     CleanUp,
-    Put(Vec<Source>),
+    IsPublished,
     Begin,
     PutPart {
         upload: String,
@@ -50,7 +48,7 @@ pub enum StoreReply {
     Objects(Vec<Object>),
     /// Of the upload that has been begun, or of the part that has been stored.
     Id(String),
-    /// To `Begin`, this means that the file has been published already.
+    IsPublished(bool),
     Done,
     /// No replica that was named gave a chunk, so look for it anew.
     NoChunk,
