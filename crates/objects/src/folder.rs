@@ -4,7 +4,9 @@
 //! every path is resolved beneath the allowed folder, as it is opened.
 
 use bytes::Bytes;
-use cap_std::fs::{Dir, Metadata, MetadataExt, OpenOptions, OpenOptionsExt};
+use cap_std::fs::{
+    Dir, DirBuilder, DirBuilderExt, Metadata, MetadataExt, OpenOptions, OpenOptionsExt,
+};
 use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -86,7 +88,9 @@ impl SharedFile {
     }
 
     pub fn prepare(&self, writer: Writer) -> io::Result<()> {
-        self.open_root()?.create_dir_all(self.staging_path(&writer))
+        let root = self.open_root()?;
+        make_folder(&root, &self.path_of(&writer.folder), 0o777)?;
+        make_folder(&root, &self.staging_path(&writer), 0o700)
     }
 
     /// An attempt that has been delayed can publish nothing after this.
@@ -95,9 +99,14 @@ impl SharedFile {
     }
 
     /// An upload's id is its path. No two share one, or the first to finish could publish the other's half.
-    pub fn begin(&self, writer: Writer) -> io::Result<String> {
+    pub fn begin(&self, writer: Writer, mode: u16) -> io::Result<String> {
         let path = self.staging_path(&writer).join(format!("{:032x}", rand::random::<u128>()));
-        open(&self.open_root()?, &path, OpenOptions::new().write(true).create_new(true))?;
+        let mode = u32::from(mode) & 0o777 | 0o600;
+        open(
+            &self.open_root()?,
+            &path,
+            OpenOptions::new().write(true).create_new(true).mode(mode),
+        )?;
         Ok(path.display().to_string())
     }
 
@@ -114,9 +123,18 @@ impl SharedFile {
         file.sync_all().and(Ok(String::new()))
     }
 
-    pub fn complete(&self, upload: String, _parts: Vec<String>) -> io::Result<()> {
+    pub fn complete(
+        &self,
+        upload: String,
+        _parts: Vec<String>,
+        folder_modes: Vec<u16>,
+    ) -> io::Result<()> {
         let (root, path) = (self.open_root()?, self.path_of(&self.url));
-        root.create_dir_all(path.parent().expect("it has a name"))?;
+        let folders = Vec::from_iter(path.ancestors().skip(1).zip(folder_modes.into_iter().rev()));
+        folders
+            .into_iter()
+            .rev()
+            .try_for_each(|(folder, mode)| make_folder(&root, folder, mode))?;
         root.rename(upload, &root, &path)?;
         let mut folders = path.ancestors().skip(1).filter(|it| !it.as_os_str().is_empty());
         folders.try_for_each(|folder| root.open(folder)?.sync_all())
@@ -153,6 +171,12 @@ fn is_lasting(error: &io::Error) -> bool {
 
 fn refusal(why: String) -> io::Error {
     io::Error::new(ErrorKind::InvalidInput, why)
+}
+
+/// Its owner can always fill it. One that is there already is left as it is.
+fn make_folder(root: &Dir, path: &Path, mode: u16) -> io::Result<()> {
+    let mode = u32::from(mode) & 0o777 | 0o700;
+    root.create_dir_with(path, DirBuilder::new().recursive(true).mode(mode))
 }
 
 /// Refuses all but an ordinary file, and does not wait for a pipe's other end.

@@ -105,8 +105,8 @@ impl Location {
     }
 
     /// Begins an upload in parts, and returns its id. Any node can carry it on.
-    pub async fn begin(&self, writer: Writer) -> Result<String> {
-        dispatch!(self.begin(writer))
+    pub async fn begin(&self, writer: Writer, mode: u16) -> Result<String> {
+        dispatch!(self.begin(writer, mode))
     }
 
     /// Stores the `nth` part, which begins at `offset`, and returns its ETag.
@@ -120,9 +120,14 @@ impl Location {
         dispatch!(self.put_part(upload, nth, offset, contents))
     }
 
-    /// Publishes the parts with these ETags.
-    pub async fn complete(&self, upload: String, parts: Vec<String>) -> Result<()> {
-        dispatch!(self.complete(upload, parts))
+    /// Publishes the parts with these ETags. The innermost folders of the file's path get these modes, if they are new.
+    pub async fn complete(
+        &self,
+        upload: String,
+        parts: Vec<String>,
+        folder_modes: Vec<u16>,
+    ) -> Result<()> {
+        dispatch!(self.complete(upload, parts, folder_modes))
     }
 
     pub async fn abort(&self, upload: String) -> Result<()> {

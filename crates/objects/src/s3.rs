@@ -117,7 +117,7 @@ impl S3Object {
         }
     }
 
-    pub async fn begin(&self, writer: Writer) -> Result<String> {
+    pub async fn begin(&self, writer: Writer, _mode: u16) -> Result<String> {
         self.explained(self.bucket.create_multipart_opts(&self.key, tagged(writer).into()).await)
     }
 
@@ -132,7 +132,12 @@ impl S3Object {
         Ok(self.explained(part.await)?.content_id)
     }
 
-    pub async fn complete(&self, upload: String, parts: Vec<String>) -> Result<()> {
+    pub async fn complete(
+        &self,
+        upload: String,
+        parts: Vec<String>,
+        _folder_modes: Vec<u16>,
+    ) -> Result<()> {
         let parts = parts.into_iter().map(|content_id| PartId { content_id }).collect();
         self.explained(self.bucket.complete_multipart(&self.key, &upload, parts).await).map(drop)
     }

@@ -76,8 +76,11 @@ async fn no_link_leads_out_of_the_allowed_folder() {
         let file = shared(dir, path).unwrap();
         assert!(matches!(file.list(9).await, Err(StoreError::Refused(_))));
         assert!(matches!(read(&file, object(), 0..1).await, Err(StoreError::Refused(_))));
-        let upload = file.begin(writer(dir).await).await.unwrap();
-        assert!(matches!(file.complete(upload, vec![]).await, Err(StoreError::Refused(_))));
+        let upload = file.begin(writer(dir).await, 0o644).await.unwrap();
+        assert!(matches!(
+            file.complete(upload, vec![], vec![0o755]).await,
+            Err(StoreError::Refused(_))
+        ));
     }
     assert!(matches!(shared(dir, "ours/").unwrap().list(9).await, Err(StoreError::Refused(_))));
     assert_eq!(fs::read(dir.join("theirs")).unwrap(), b"secret");
@@ -87,11 +90,11 @@ async fn no_link_leads_out_of_the_allowed_folder() {
 async fn a_shared_file_appears_whole_and_is_read_only_while_it_is_unchanged() {
     let dir = tempfile::tempdir().unwrap();
     let [file, folder] = ["ours/a/b", "ours/"].map(|path| shared(dir.path(), path).unwrap());
-    let upload = file.begin(writer(dir.path()).await).await.unwrap();
+    let upload = file.begin(writer(dir.path()).await, 0o644).await.unwrap();
     file.put_part(upload.clone(), 1, 3, vec!["def".into()]).await.unwrap();
     file.put_part(upload.clone(), 0, 0, vec!["a".into(), "bc".into()]).await.unwrap();
     assert_eq!(folder.list(9).await.unwrap(), []);
-    file.complete(upload, Vec::new()).await.unwrap();
+    file.complete(upload, Vec::new(), vec![0o755]).await.unwrap();
 
     let object = folder.list(9).await.unwrap().remove(0);
     assert_eq!(read(&file, object.clone(), 2..5).await.unwrap(), b"cde");

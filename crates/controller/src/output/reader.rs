@@ -114,21 +114,21 @@ impl Files {
     }
 
     pub fn list(&self) -> Vec<OutputFile> {
-        let describe = |((author, name), file): (&(Author, String), &File)| {
-            let mode = |path: &str| Some(self.modes.get(author)?.get(path)? & 0o777);
-            let folders = name.match_indices('/').map(|(end, _)| mode(&name[..end]));
-            OutputFile {
-                task: author.0,
-                thread: author.1.0,
-                name: name.clone(),
-                bytes: file.bytes,
-                mode: mode(name).unwrap_or(OutputFile::USUAL_MODE),
-                folder_modes: folders
-                    .map(|it| it.unwrap_or(OutputFile::USUAL_FOLDER_MODE))
-                    .collect(),
-            }
-        };
-        self.files.iter().filter(|(_, file)| file.is_whole()).map(describe).collect()
+        let whole = self.files.iter().filter(|(_, file)| file.is_whole());
+        whole.map(|((author, name), file)| self.describe(*author, name, file)).collect()
+    }
+
+    pub fn describe(&self, author: Author, name: &str, file: &File) -> OutputFile {
+        let mode = |path: &str| Some(self.modes.get(&author)?.get(path)? & 0o777);
+        let folders = name.match_indices('/').map(|(end, _)| mode(&name[..end]));
+        OutputFile {
+            task: author.0,
+            thread: author.1.0,
+            name: name.into(),
+            bytes: file.bytes,
+            mode: mode(name).unwrap_or(OutputFile::USUAL_MODE),
+            folder_modes: folders.map(|it| it.unwrap_or(OutputFile::USUAL_FOLDER_MODE)).collect(),
+        }
     }
 
     pub fn written_by(&self, author: Author) -> impl Iterator<Item = (&(Author, String), &File)> {

@@ -15,7 +15,7 @@ use crate::store::Segment;
 use futures::FutureExt;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tidewater_model::objects::{StoreError, Url};
-use tidewater_model::{JobId, JobRef};
+use tidewater_model::{JobId, JobRef, ThreadId, api::OutputFile};
 use tidewater_protocol::wire::stores::{Source, StoreOp, StoreReply};
 use tokio::sync::Semaphore;
 
@@ -67,10 +67,10 @@ impl Publisher<'_> {
         let (files, segments) = (self.choose_urls(&mut listing, before.earlier_tasks)?, &segments);
         drop(listing);
         let rest = files.into_iter().skip(before.published_files);
-        let rest = Vec::from_iter(rest.map(|(url, file)| async move {
+        let rest = Vec::from_iter(rest.map(|(url, about, file)| async move {
             match is_repeat && self.is_published(&url).await? {
                 true => Ok(()),
-                false => self.publish(&url, file, segments).await,
+                false => self.publish(&url, about, file, segments).await,
             }
         }));
         let mut published =
@@ -110,15 +110,20 @@ impl Publisher<'_> {
         Ok(())
     }
 
-    fn choose_urls(&self, listing: &mut Files, earlier_tasks: usize) -> Result<Vec<(Url, File)>> {
+    fn choose_urls(
+        &self,
+        listing: &mut Files,
+        earlier_tasks: usize,
+    ) -> Result<Vec<(Url, OutputFile, File)>> {
         let JobRef { job, task } = self.target;
         let earlier =
             self.client.leader.decide_at_once(|state| state.first_publishers(job, earlier_tasks));
         self.check_job()?;
         let names = listing.published_names(&earlier, task);
-        let locate = |((_, given, file), name): ((u64, &str, &File), Option<String>)| {
+        let locate = |((thread, given, file), name): ((u64, &str, &File), Option<String>)| {
             let name = name.ok_or_else(|| format!("the name {given:?} leads out of the folder"))?;
-            Ok((self.folder.join(&name)?, file.clone()))
+            let about = listing.describe((task, ThreadId(thread)), given, file);
+            Ok((self.folder.join(&name)?, about, file.clone()))
         };
         listing
             .of_task(task)
@@ -133,12 +138,18 @@ impl Publisher<'_> {
         Ok(matches!(reply, StoreReply::IsPublished(true)))
     }
 
-    async fn publish(self, url: &Url, file: File, segments: &[Segment]) -> Result<()> {
-        let client = self.client;
+    async fn publish(
+        self,
+        url: &Url,
+        about: OutputFile,
+        file: File,
+        segments: &[Segment],
+    ) -> Result<()> {
+        let (client, OutputFile { mode, folder_modes, .. }) = (self.client, about);
         let part_bytes = part_bytes(file.bytes);
         let pieces = Pieces::new(client.leader.store.clone(), segments.into(), file.records);
         let cutter = Cutter { pieces, rest: None, left_bytes: file.bytes };
-        let StoreReply::Id(upload) = &client.call(url, StoreOp::Begin).await? else {
+        let StoreReply::Id(upload) = &client.call(url, StoreOp::Begin { mode }).await? else {
             return Err(super::odd_reply());
         };
         self.record(|it| it.with_upload(url, Some(upload))).await?;
@@ -169,7 +180,10 @@ impl Publisher<'_> {
             parts.boxed().try_buffer_unordered(PARTS_AT_ONCE).boxed().try_collect().await?;
         etags.sort_unstable();
         let parts = etags.into_iter().map(|(_, etag)| etag).collect();
-        match client.call(url, StoreOp::Complete { upload: upload.clone(), parts }).await {
+        match client
+            .call(url, StoreOp::Complete { upload: upload.clone(), parts, folder_modes })
+            .await
+        {
             // The reply to an earlier attempt was lost.
             Err(StoreError::Missing(_)) if self.is_published(url).await? => {}
             outcome => drop(outcome?),

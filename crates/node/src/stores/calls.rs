@@ -29,8 +29,10 @@ async fn carry_out(
         StoreOp::List { most } => location.list(most).await.map(StoreReply::Objects),
         StoreOp::Prepare => location.prepare(writer?).await.and(Ok(Done)),
         StoreOp::CleanUp => location.clean_up(writer?).await.and(Ok(Done)),
-        StoreOp::Begin => location.begin(writer?).await.map(Id),
-        StoreOp::Complete { upload, parts } => location.complete(upload, parts).await.and(Ok(Done)),
+        StoreOp::Begin { mode } => location.begin(writer?, mode).await.map(Id),
+        StoreOp::Complete { upload, parts, folder_modes } => {
+            location.complete(upload, parts, folder_modes).await.and(Ok(Done))
+        }
         StoreOp::Abort { upload } => location.abort(upload).await.and(Ok(Done)),
         StoreOp::IsPublished => location.is_published(writer?).await.map(StoreReply::IsPublished),
         StoreOp::PutPart { upload, nth, offset, contents } => {

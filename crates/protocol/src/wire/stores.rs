@@ -27,7 +27,9 @@ pub enum StoreOp {
     Prepare,
     CleanUp,
     IsPublished,
-    Begin,
+    Begin {
+        mode: u16,
+    },
     PutPart {
         upload: String,
         nth: usize,
@@ -37,6 +39,8 @@ pub enum StoreOp {
     Complete {
         upload: String,
         parts: Vec<String>,
+        /// Of the folders between the writer's and the file, from the outermost.
+        folder_modes: Vec<u16>,
     },
     Abort {
         upload: String,
