@@ -39,9 +39,10 @@ impl SharedFile {
 
     pub fn list(&self, most: usize) -> io::Result<Vec<Object>> {
         let root = self.open_root()?;
+        let root_inode = &inode_of(&root)?;
         if !self.url.is_folder() {
             let file = open(&root, &self.path_of(&self.url), OpenOptions::new().read(true))?;
-            return Ok(vec![describe(self.url.clone(), &Metadata::from_file(&file)?)]);
+            return Ok(vec![describe(self.url.clone(), &Metadata::from_file(&file)?, root_inode)]);
         }
         let (mut files, mut folders, mut folders_seen) = (Vec::new(), vec![self.url.clone()], 0);
         while let Some(folder) = folders.pop() {
@@ -59,7 +60,7 @@ impl SharedFile {
                     folders.push(url.into_folder());
                     folders_seen += 1;
                 } else if about.is_file() {
-                    files.push(describe(url, &about));
+                    files.push(describe(url, &about, root_inode));
                 }
                 if files.len() > most {
                     return Ok(files);
@@ -72,12 +73,18 @@ impl SharedFile {
     }
 
     pub fn read(&self, object: Object, range: Range<u64>) -> io::Result<Vec<u8>> {
-        let file =
-            open(&self.open_root()?, &self.path_of(&self.url), OpenOptions::new().read(true))?;
+        let root = self.open_root()?;
+        let file = open(&root, &self.path_of(&self.url), OpenOptions::new().read(true));
+        let root_inode = object.version.rsplit('@').next().unwrap_or_default();
+        if file.is_err() && is_bare_mount_point(&root, root_inode)? {
+            let why = format!("{} is empty on a node; mount it there", self.root);
+            return Err(io::Error::other(why));
+        }
+        let file = file?;
         let mut bytes = vec![0; (range.end - range.start) as usize];
         let read = file.read_exact_at(&mut bytes, range.start);
         // A write changes the file's times before its bytes, so this comes last.
-        if describe(self.url.clone(), &Metadata::from_file(&file)?) != object {
+        if describe(self.url.clone(), &Metadata::from_file(&file)?, root_inode) != object {
             return Err(io::Error::other(StoreError::Changed(object.url)));
         }
         read.and(Ok(bytes))
@@ -189,9 +196,18 @@ fn open(root: &Dir, path: &Path, options: &mut OpenOptions) -> io::Result<File> 
     }
 }
 
-fn describe(url: Url, about: &Metadata) -> Object {
+fn inode_of(root: &Dir) -> io::Result<String> {
+    Ok(root.dir_metadata()?.ino().to_string())
+}
+
+/// Another inode is no proof by itself, since some file systems number them differently on each machine.
+fn is_bare_mount_point(root: &Dir, listed_inode: &str) -> io::Result<bool> {
+    Ok(inode_of(root)? != listed_inode && root.entries().is_ok_and(|mut all| all.next().is_none()))
+}
+
+fn describe(url: Url, about: &Metadata, root_inode: &str) -> Object {
     // A program can set the time of modification back, but not the time of change.
     let times = [about.mtime(), about.mtime_nsec(), about.ctime(), about.ctime_nsec()];
-    let version = times.map(|time| time.to_string()).join(".");
+    let version = format!("{}@{root_inode}", times.map(|time| time.to_string()).join("."));
     Object { url, bytes: about.len(), modified_at: about.mtime(), version }
 }
