@@ -45,7 +45,7 @@ const STATUS_BROKEN_PIPE: u8 = 141;
 Examples:
   tidewater dev --nodes 4 --dir cluster &
   export TIDEWATER_CONFIG=$PWD/cluster/admin.toml
-  tidewater run -n 8 $(tidewater build) -- --steps 1000
+  tidewater run -n 8 \"$(tidewater build)\" -- --steps 1000
 
 TIDEWATER_CONFIG names the file that holds the cluster's address and your token.
 Exit status 125 means that Tidewater itself refused or failed."
