@@ -1,10 +1,10 @@
 //! The cluster's memory as one pool: what is taken, what is free, and what is kept for whom.
 
 use super::{Ledger, grantable_bytes};
-use crate::reservation::{Class, Usage};
+use crate::reservation::{Class, Reservation, Usage};
 use crate::wire::control::Want;
 use std::collections::BTreeMap;
-use tidewater_model::{JobId, TenantId};
+use tidewater_model::{JobId, SessionId, TenantId};
 
 impl Ledger {
     /// What can be granted on the nodes that are usable now.
@@ -20,6 +20,10 @@ impl Ledger {
     /// The reservations of one tenant, or of all.
     pub fn usage(&self, tenant: Option<TenantId>) -> Usage {
         self.table.usage(tenant)
+    }
+
+    pub fn reservations(&self, session: SessionId) -> &[Reservation] {
+        self.table.rows(session)
     }
 
     /// What the tenant's threads and mail take in nodes' memory.

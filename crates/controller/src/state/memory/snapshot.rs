@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::{JobId, TenantId, ThreadKey};
 use tidewater_protocol::entry::Entry;
-use tidewater_protocol::reservation::Class;
+use tidewater_protocol::reservation::{Class, Usage};
 use tidewater_protocol::wire::control::JobLoad;
 use tidewater_scheduler::memory::{self, Group, Snapshot, SuspendedThread};
 
@@ -58,6 +58,7 @@ impl State {
         let mut quota_bytes = BTreeMap::new();
         for node in self.nodes.values().filter(|node| node.member.session.is_some()) {
             self.add_node(&mut snapshot, node, &mut quota_bytes);
+            snapshot.free_bytes += self.just_suspended_bytes(node) as i64;
         }
         for (job, tenant, bytes) in self.ledger.waiting_submissions() {
             snapshot
@@ -91,6 +92,30 @@ impl State {
                 (0..nodes.len()).filter(|&at| is_unfit(&self.nodes[&nodes[at].id])).collect();
         }
         Some(snapshot)
+    }
+
+    /// What the ledger still counts on a node for threads that its report shows to have gone to disk. It hears of
+    /// that two syncs later, and meanwhile the same request would have others suspended too.
+    fn just_suspended_bytes(&self, node: &Node) -> u64 {
+        let mut leased = BTreeMap::<JobId, Usage>::new();
+        for row in node.seat().into_iter().flat_map(|it| self.ledger.reservations(it.session)) {
+            if let Some(job) = row.job {
+                leased.entry(job).or_default()[row.class] += row.amount;
+            }
+        }
+        let gone_bytes = |(job, usage): (JobId, Usage)| {
+            let tally = self.directory.tally(job);
+            let tally = tally.filter(|it| it.suspending + it.suspended + it.resuming > 0)?;
+            let birth_bytes = self.jobs.get(&job)?.submission.job.birth_bytes;
+            let load = node.report.jobs.iter().find(|load| load.job == job);
+            let held_bytes =
+                load.map_or(0, |it| it.memory_bytes.saturating_sub(it.threads * birth_bytes));
+            let in_transit_bytes = usage[Class::InTransit].bytes;
+            let bytes = (usage[Class::Pinned].bytes + in_transit_bytes).saturating_sub(held_bytes);
+            // The sync that ends a suspension also says that its memory is in transit.
+            Some(if tally.suspending > 0 { bytes } else { bytes.min(in_transit_bytes) })
+        };
+        if node.reports == 0 { 0 } else { leased.into_iter().filter_map(gone_bytes).sum() }
     }
 
     /// Whether a checkpoint of these threads can come. A cut needs every rank.
