@@ -266,10 +266,11 @@ impl Runner {
                 now - before
             };
             thread.add_cpu_time(time);
+            // Any more than a tick was time for which the kernel had taken the core away.
+            thread.io.add_cpu_time(time.min(TICK));
             if !(thread.is_alive() && self.courier.fx.is_empty()) {
                 self.courier.dispatch(slot, seat);
             }
-            // Any more than a tick was time for which the kernel had taken the core away.
             seat.turn.used += time.min(TICK);
             self.world.page.thread_times.add(slot.id, &mut seat.stopwatch, time.min(TICK));
         };

@@ -362,7 +362,6 @@ impl Thread {
 
     pub fn add_cpu_time(&mut self, time: Duration) {
         self.state.process.add_cpu_time(time);
-        self.io.add_cpu_time(time);
         self.space.tend_tables(time);
         self.space.promote_pages(time, &self.program.page.clean_spans);
         self.use_time_slice(time);

@@ -47,9 +47,16 @@ impl Policy {
             self.width = (width, now);
         }
         let size = LoanSize { children: self.width.0, ..self.size };
-        let queued = size.children as f64 / self.node_cpus - self.node_cpus.recip().max(1.0);
-        (self.balance_s >= 0.0 && queued * self.child_s < DELAY_S && size.is_allowed())
-            .then_some(size)
+        (self.balance_s >= 0.0 && !self.are_too_long() && size.is_allowed()).then_some(size)
+    }
+
+    /// For how many children's time the last of a batch would wait for a CPU here.
+    fn queued(&self) -> f64 {
+        self.width.0 as f64 / self.node_cpus - self.node_cpus.recip().max(1.0)
+    }
+
+    fn are_too_long(&self) -> bool {
+        self.queued() * self.child_s >= DELAY_S
     }
 
     fn forget_old(&mut self, now: Duration) {
@@ -68,6 +75,10 @@ impl Policy {
         let at = self.young.iter().position(|&(id, _)| id == child);
         if let Some((_, spawned_at)) = at.and_then(|at| self.young.remove(at)) {
             self.child_s = self.child_s.min(now.saturating_sub(spawned_at).as_secs_f64());
+            // Only inline children are timed, so the mean must fade, or one slow child would settle it for good.
+            if self.are_too_long() {
+                self.child_s -= TRIAL_S / self.queued();
+            }
             self.add(TRIAL_S);
         }
     }
@@ -103,5 +114,43 @@ impl Policy {
 
     fn add(&mut self, seconds: f64) {
         self.balance_s = (self.balance_s + seconds).min(MOST_SAVED_S);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many of 1,000 batches of four run inline on half a CPU, given each batch's CPU time for a child.
+    fn inline_batches(child_ms: impl Fn(u64) -> u64) -> usize {
+        let (mut policy, mut now) =
+            (Policy { node_cpus: 0.5, ..Policy::default() }, Duration::ZERO);
+        let is_inline = |&batch: &u64| {
+            let mut are_inline = true;
+            for child in 0..4 {
+                are_inline &= policy.wanted(now).is_some();
+                policy.on_spawn(ThreadId(child), now);
+            }
+            let time = Duration::from_millis(child_ms(batch));
+            now += if are_inline { 8 * time } else { 2 * time + Duration::from_millis(10) };
+            for child in 0..4 {
+                if are_inline {
+                    policy.on_finish(time);
+                }
+                policy.on_join(ThreadId(child), now);
+            }
+            are_inline
+        };
+        (0..1000).filter(is_inline).count()
+    }
+
+    #[test]
+    fn one_slow_batch_does_not_end_inlining_for_good() {
+        assert!(inline_batches(|batch| if batch == 10 { 15 } else { 1 }) > 900);
+    }
+
+    #[test]
+    fn children_that_stay_too_long_are_seldom_tried_inline() {
+        assert!(inline_batches(|_| 15) < 50);
     }
 }
