@@ -9,9 +9,11 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 from rig import Cluster, until, verdict
 from ring_jobs import RING, demand, demand_right_end, info, start
 
+# Of 0.5 s each. A borrower that ended within the 80 s that the waits below may take would free its memory unasked.
+ROUNDS = 160
 with Cluster(nodes=3, memory="450MiB") as cluster:
     cluster.call("tenant", "add", "owner", "--weight", 100)
-    borrowers = [start(cluster, 1, 362, 40, 500) for _ in range(3)]
+    borrowers = [start(cluster, 1, 362, ROUNDS, 500) for _ in range(3)]
     for ranks, mib in (1, 150), (200, 1):
         began = time.time()
         job = cluster.detach("--tenant", "owner", "-n", ranks, RING, "--", mib, 3, 1000)
@@ -24,5 +26,5 @@ with Cluster(nodes=3, memory="450MiB") as cluster:
         is_back = until(lambda: not any(info(cluster, it)["waiting"] for it in borrowers), 15)
         demand(is_back, "the borrower did not come back")
     for job in borrowers:
-        demand_right_end(cluster, job, 1, 40)
+        demand_right_end(cluster, job, 1, ROUNDS)
 verdict(True, f"the owner had its memory after {waited:.1f} s")
