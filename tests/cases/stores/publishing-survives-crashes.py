@@ -1,9 +1,12 @@
 #!/usr/bin/env python3
 """Files are published whole, once and with no litter, while the store throttles and loses replies, and nodes and the controller are killed."""
+import os
 import re
 import threading
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 from stores_rig import (
     CHANCE,
@@ -23,6 +26,7 @@ from stores_rig import (
 
 server, data = S3Server(), CHANCE.randbytes(90 * MIB + 77)
 proxy, published, opened, closed, wrong = Proxy(server), Counter(), set(), set(), []
+has_ended = threading.Event()
 (SHARED / "data").write_bytes(data)
 WANTED = {"large": data, "sparse": data[:99] + bytes(20 * MIB - 99)} | {f"small{nth}": data[:nth] for nth in range(20)}
 SCRIPT = "cat data > large; head -c 99 data > sparse; truncate -s 20M sparse; for i in {0..19}; do head -c $i data > small$i; done"
@@ -41,8 +45,17 @@ def on_reply(head: str, piece: bytes) -> bool:
 
 
 def watch_folder() -> None:
-    while not time.sleep(0.002):
-        wrong.extend(name for name, contents in WANTED.items() if (file := SHARED / "out" / name).exists() and file.stat().st_size != len(contents))
+    """Reads each file as soon as it has its final name. From then on it must stay as it is, or be replaced whole."""
+    seen = {}
+    while not has_ended.wait(0.002):
+        for name, contents in WANTED.items():
+            if name in seen or (SHARED / "out" / name).exists():
+                with open(SHARED / "out" / name, "rb") as file:
+                    facts = os.fstat(file.fileno())
+                    version = facts.st_ino, facts.st_size, facts.st_mtime_ns
+                    if seen.get(name) != version and (facts.st_size != len(contents) or file.read() != contents):
+                        wrong.append(name)
+                    seen[name] = version
 
 
 def restart(*names: str) -> None:
@@ -54,7 +67,8 @@ def parts() -> int:
     return sum("partNumber" in head for head in proxy.requests)
 
 
-with allowing(Cluster(), proxy.endpoint) as cluster:
+with allowing(Cluster(), proxy.endpoint) as cluster, ThreadPoolExecutor() as pool, ExitStack() as at_end:
+    at_end.callback(has_ended.set)
     proxy.on_request = lambda head: error_reply(503, "SlowDown") if head.startswith("PUT") else None
     job = start("s3://bucket/out")
     until(parts, 60)
@@ -67,7 +81,7 @@ with allowing(Cluster(), proxy.endpoint) as cluster:
     demand(+published == Counter(list(WANTED)), f"the files were published so often: {published}")
     demand(len(opened) > 2 and opened <= closed, f"the uploads {opened} had parts, and only {closed} were closed")
 
-    threading.Thread(target=watch_folder, daemon=True).start()
+    watcher = pool.submit(watch_folder)
     job, deadline = start(f"{SHARED.as_uri()}/out"), time.time() + 60
     while not list(SHARED.glob("out/.tidewater-*/*")):
         if time.time() > deadline:
@@ -77,4 +91,6 @@ with allowing(Cluster(), proxy.endpoint) as cluster:
     for folder in server.bucket / "out", SHARED / "out":
         demand({file.name for file in folder.iterdir()} == set(WANTED), f"{folder} holds {list(folder.iterdir())}")
         demand(all((folder / name).read_bytes() == contents for name, contents in WANTED.items()), f"a file in {folder} is wrong")
-verdict(not wrong, f"{len(set(wrong))} files were seen in part under their final names")
+demand(not watcher.exception(), f"a published file could not be read: {watcher.exception()!r}")
+demand(+published == Counter(list(WANTED)), f"by the end, the files had been published so often: {published}")
+verdict(not wrong, f"{len(set(wrong))} files were seen wrong or in part under their final names")
