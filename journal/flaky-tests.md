@@ -104,3 +104,16 @@ joined early, and no refusal is given until it has. `a_thread_that_has_just_move
 
 The C++ task farm came to finish in 30 ms, so its crash test ran it some 9,000 times, always with the right answer, and seldom killed a node in time.
 Its first rank now pauses for 10 ms after each line. The messages and the checks are the same, and an independent audit accepted the change.
+
+## Before the second release
+
+These were reproduced with a debug build, on 16 cores at a load of 70 to 170.
+
+| what failed | why | what was done |
+|---|---|---|
+| `owner-cannot-get-memory-back`, with two borrowers suspended: 2 runs in 9 | A node's heartbeat showed a suspended thread gone two syncs before the ledger let go of its memory. In between, that memory was neither free nor being freed, so a second borrower was suspended for the same request. | The leader counts it as free. It then showed in none of 29 runs. Counting all memory in transit was rejected, since an owner would then wait for slow moves. |
+| The same, with none suspended: 2 of those 29 | The first suspension took 12 s, in two clusters at once, of the 30 that the case allows. A borrower's 20 s were then over before the second request. | The borrowers live for as long as the case may wait. |
+| `suspension-loses-children`, which ran out of time | [Inline children](short-children.md) were timed by the wall clock, so one that lost its core seemed long. Only inline children are timed, so the parent never tried another, and each of the rest waited for several commits. | Time off the core no longer counts beyond a tick, and the estimate fades. Side by side, the case took 19 to 43 s in six runs, and 135 and 81 s with the old code. |
+| `allowances-add-up` | The case raised six quotas in turn. If two intruders took their memory first, the node was full but within its bound, and the other four waited for the 4 MiB that was their signal. A pause of 0.5 s between the raises gave the same failure, after the same 46 s. | The case gives its signal once all six have their grants. That workers' allowances can fill a very small node was left. |
+| `short_sleeps_that_were_over_are_not_all_slept_again` | It meant to crash a node every 14 s, but the client caps a wait at 10, and the clock is noted after 9.9. This was found by reading. | It waits twice for 7 s. |
+| `every_family_of_calls_survives_moves_and_crashes`: 8 runs in 8, at a load of 160 | In the four that we read, the job was still being moved at its deadline of 240 s, after 250 to 400 moves of each rank. | Nothing. The message of the one earlier failure, at a load of 120, was not kept. |

@@ -18,6 +18,7 @@ Threads' mappings opt out, and the process has huge pages turned off except duri
 
 A thread promotes each of its bytes once in up to a third of its time, and anything more in a thirty-second. The first version only ended each step
 after 1 ms. One collapse sometimes took 6 ms or more, as explained below, and a thread then lost three quarters of its time for seven seconds.
+Steps are charged by CPU time. By the wall clock, a runner that lost its core during one paid for the wait 32 times over.
 
 In one run of that version, with a checkpoint every 6 s, a random read of 1 GiB settled at 226 to 315 ns after 3 s, where a native heap in huge pages took 293 to 306.
 A mapped input settled at 266 to 334 ns after 8 s, against 242 to 274. Random updates took 11 to 36 ns between checkpoints, against 9.
@@ -34,8 +35,9 @@ A mapped input settled at 266 to 334 ns after 8 s, against 242 to 274. Random up
 A thread that writes one page in each span of 48 MiB sends 0.21 MiB for a checkpoint, and sent 0.02 MiB for a warm move. The price is that it has
 small pages from each such write until its next checkpoint. A dense writer still takes a fault for each small page after a checkpoint.
 
-A clean span is unprotected while it is promoted, so a scan at that moment finds all 2 MiB of it written. One warm move sent 2.02 MiB for that.
-Making scans wait for promotions would lengthen pauses, so it was left.
+A clean span is unprotected while it is promoted, so a scan at that moment found all 2 MiB of it written. One warm move sent 2.02 MiB for that.
+Making scans wait for promotions would lengthen pauses. Instead the worker names the span in the page that it shares with its node, and begins on none during a scan.
+The scan counts a named span as clean, and leaves its marks alone, so no write can be lost.
 
 ## Two traps in the kernel
 
