@@ -16,6 +16,7 @@ impl Session {
         }
         let saving = || Saving { obstacle: copy.saving.obstacle(&self.roster), is_committed };
         let Duties { tell, ops } = copy.wishes.ending.duties(entry, saving);
+        let tell = tell.filter(|_| copy.started || !copy.wishes.ending.has_stopped());
         tell.into_iter().for_each(|stop| self.command(key, Command::Stop(stop)));
         ops.into_iter().for_each(|op| self.petition_now(key, op));
     }

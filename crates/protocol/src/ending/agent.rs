@@ -79,7 +79,9 @@ impl Agent {
         });
         let earlier = std::mem::replace(&mut self.sent, ops.clone());
         ops.retain(|op| !earlier.contains(op));
-        let order = entry.stop_order().filter(|_| !self.has_stopped());
+        // A copy that has delivered its files keeps them until it hears that they are no longer wanted.
+        let is_needed = |it: &Stop| !self.has_stopped() || *it == Stop::Now { deliver: false };
+        let order = entry.stop_order().filter(is_needed);
         Duties { tell: order.filter(|&it| self.told.replace(it) != Some(it)), ops }
     }
 }

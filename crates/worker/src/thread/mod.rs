@@ -338,8 +338,9 @@ impl Thread {
             self.state.next = Next::Stopped;
         }
         self.io.stop(fx);
-        // It was saved as it began to deliver, and another copy has finished that since.
-        let is_overtaken = !deliver && matches!(self.state.next, Next::Stop);
+        self.undelivered.take_if(|_| !deliver);
+        // It was saved or moved as it was before its delivery, and another copy has finished that since.
+        let is_overtaken = !deliver && matches!(self.state.next, Next::Stop | Next::Deliver);
         if is_under_way && !is_overtaken {
             return;
         }
@@ -431,6 +432,7 @@ impl Thread {
                 self.require(address, 1)?;
             }
             Next::Nothing => return Err(Stop::Blocked),
+            Next::Stopped if self.undelivered.is_some() => return Err(Stop::Blocked),
             Next::Stopped => {
                 self.make_way(fx)?;
                 return Err(Stop::Blocked);

@@ -1,6 +1,7 @@
-//! A stopped thread is always captured as it was before it began to deliver its files.
+//! A stopped thread is captured as it was before it began to deliver its files.
 //!
-//! Another copy may void what this one has delivered, so one that is restored must begin again.
+//! Another copy may void what this one has delivered, so one that is restored must begin again. The thread
+//! therefore keeps its memory until it is told not to deliver, which means that the directory has recorded a delivery.
 
 use super::Modes;
 use super::tree::Node;
