@@ -56,6 +56,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [The time-stamp counter](time-stamp-counter.md) | `rdtsc` faults and is logged, but only in programs that have it, since the switch alone is dear. |
 | [Processes](processes.md) | A thread's processes take turns in its own extents, and forks of one another change places there. |
 | [Dynamic programs](dynamic-programs.md) | A program brings its own loader and libraries, whose code is mapped from the worker's cache and never moved. |
+| [Fixed addresses](fixed-addresses.md) | A job with a program that is not position-independent has a process for each thread, which its node treats as one worker. |
 | [Stores](stores.md) | Nodes fetch remote inputs by range into a bounded file, and publish a job's files once they are final. |
 | [Scale](scale.md) | What broke on the way to 1,000 nodes, in order, and how each was mended. |
 | [Separate machines](fleet.md) | What 16 and 100 VMs showed that one machine had not, and a checkpoint carried from Intel to AMD. |

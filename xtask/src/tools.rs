@@ -5,7 +5,7 @@ use anyhow::{Context, Result};
 use std::{env, ffi::OsString, fs, path::PathBuf, process::Command};
 
 /// A program or a file that some tests are skipped without, and the Debian package that has it.
-const PACKAGES: [(&str, &str); 17] = [
+const PACKAGES: [(&str, &str); 18] = [
     ("chromium", "chromium"),
     ("bwa", "bwa"),
     ("curl", "curl"),
@@ -23,6 +23,7 @@ const PACKAGES: [(&str, &str); 17] = [
     ("unshare", "util-linux"),
     ("/usr/include/fftw3.h", "libfftw3-dev"),
     ("/usr/include/x86_64-linux-gnu/openmpi/mpi.h", "libopenmpi-dev"),
+    ("/usr/lib/python3/dist-packages/numpy/__init__.py", "python3-numpy"),
 ];
 
 /// As root on Debian or its kin, installs whichever are missing.

@@ -14,7 +14,7 @@ use std::{
 use tidewater_model::{
     Digest, STDIN_VARIABLE,
     api::{Batch, InputRef, JobInfo, Submit},
-    image::{ATTRIBUTES, InputAttributes, MANIFEST, is_code},
+    image::{ATTRIBUTES, FIXED, InputAttributes, MANIFEST, is_code},
     objects::{InputUrl, S3Config, Stores, Url},
     stored,
 };
@@ -94,7 +94,7 @@ impl Launch {
     }
 
     /// Each input file or empty folder, by the name that the job will know it by.
-    fn input_files(&self) -> Result<BTreeMap<String, PathBuf>, Error> {
+    pub(crate) fn input_files(&self) -> Result<BTreeMap<String, PathBuf>, Error> {
         let (mut files, names) = (BTreeMap::new(), self.input_names()?);
         for input in &self.inputs {
             gather(input, names.chosen[&Named::local(input)?].clone(), &mut files)?;
@@ -178,6 +178,8 @@ impl Client {
 
     /// Uploads what the job needs. The result can be submitted many times, under fresh keys.
     pub fn prepare(&self, launch: &Launch, show: &mut dyn FnMut(Upload)) -> Result<Submit, Error> {
+        let inputs = [launch.inputs.clone(), image::python::missing_inputs(launch)?].concat();
+        let launch = &Launch { inputs, ..launch.clone() };
         let mut files = launch.input_files()?;
         let names = launch.input_names()?;
         let stores = launch.stores(&names)?;
@@ -221,7 +223,7 @@ impl Client {
         image: Image,
         show: &mut dyn FnMut(Upload),
     ) -> Result<Vec<InputRef>, Error> {
-        let Image { manifest, folders, mut others, .. } = image;
+        let Image { manifest, folders, mut others, has_fixed_programs, .. } = image;
         let mut packs = Vec::new();
         for mut files in folders {
             match files.len() > MOST_UNPACKED_FILES {
@@ -235,6 +237,9 @@ impl Client {
         }
         let mut inputs = self.upload_inputs(others, packs, show)?;
         inputs.push(self.upload_bytes(MANIFEST, &stored::encode(&manifest), show)?);
+        if has_fixed_programs {
+            inputs.push(self.upload_bytes(FIXED, &[], &mut |_| ())?);
+        }
         Ok(inputs)
     }
 

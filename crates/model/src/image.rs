@@ -6,6 +6,7 @@
 //! | name | holds |
 //! |---|---|
 //! | `/manifest` | the [`Manifest`], in the form of [`crate::stored`] |
+//! | `/fixed` | nothing. It says that the job may execute programs that are linked at fixed addresses. |
 //! | `/code` and a path | an executable or a library, whose pages threads share |
 //! | `/data` and a path | any other file |
 //!
@@ -16,6 +17,7 @@ use std::collections::BTreeMap;
 use std::{fs::Metadata, os::unix::fs::MetadataExt};
 
 pub const MANIFEST: &str = "/manifest";
+pub const FIXED: &str = "/fixed";
 pub const CODE: &str = "/code";
 pub const DATA: &str = "/data";
 /// The input that holds the [`InputAttributes`], which threads do not see. It is no part of the image.
@@ -79,7 +81,7 @@ impl Manifest {
 
 /// Whether an input of this name belongs to the image.
 pub fn includes(input_name: &str) -> bool {
-    input_name == MANIFEST || is_code(input_name) || input_name.starts_with(DATA)
+    [MANIFEST, FIXED].contains(&input_name) || is_code(input_name) || input_name.starts_with(DATA)
 }
 
 pub fn is_code(input_name: &str) -> bool {

@@ -100,6 +100,11 @@ impl JobSpec {
         self.inputs.iter().filter(|input| crate::image::is_code(&input.name)).map(|it| it.bytes)
     }
 
+    /// Whether it may execute programs that are linked at fixed addresses. Each thread then has a process to itself.
+    pub fn has_fixed_programs(&self) -> bool {
+        self.inputs.iter().any(|input| input.name == crate::image::FIXED)
+    }
+
     /// About how much the arguments, the environment and the list of inputs take in a record.
     pub fn description_bytes(&self) -> u64 {
         let env = self.env.iter().flat_map(|(name, value)| [name, value]);

@@ -27,8 +27,8 @@ pub use job::{
     Exit, Input, Job, JobSpec, Recovery, STDIN_FILE_NAME, STDIN_PIPE_NAME, STDIN_VARIABLE,
 };
 pub use memory::{
-    EXTENT_SPACE, Extent, HUGE_PAGE_BYTES, INLINE_SPACE, INPUT_SPACE, LARGE_MEMORY_BYTES,
-    MIN_EXTENT_BYTES, PAGE_BYTES,
+    EXTENT_SPACE, Extent, FIXED_EXTENT, HUGE_PAGE_BYTES, INLINE_SPACE, INPUT_SPACE,
+    LARGE_MEMORY_BYTES, MIN_EXTENT_BYTES, PAGE_BYTES,
 };
 pub use node::{Cpu, CpuNeed, LinkMemoryName, Member, NodeSpec};
 pub use page_set::PageSet;

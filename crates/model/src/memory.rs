@@ -1,8 +1,8 @@
 //! The address space that each job has to itself, the same in all its workers.
 //!
 //! ```text
-//! 0        1 TiB          4 TiB                              84 TiB         128 TiB
-//! │ gate … │ input files  │ extents, each owned by one thread │ the worker's own │
+//! 0               1 TiB          4 TiB                              84 TiB         128 TiB
+//! │ fixed, gate … │ input files  │ extents, each owned by one thread │ the worker's own │
 //! ```
 
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,8 @@ pub const PAGE_BYTES: u64 = 4096;
 pub const HUGE_PAGE_BYTES: u64 = 2 << 20;
 /// A CPU's TLB covers most of a smaller heap or input, so that is not given huge pages.
 pub const LARGE_MEMORY_BYTES: u64 = 16 << 20;
+/// For programs that are linked at fixed addresses. A thread has it only if it has a process to itself.
+pub const FIXED_EXTENT: Extent = Extent { base: 1 << 20, len: (16 << 30) - (1 << 20) };
 /// For children that run inline, and so never leave their worker.
 pub const INLINE_SPACE: Range<u64> = 1 << 38..1 << 40;
 pub const INPUT_SPACE: Range<u64> = 1 << 40..4 << 40;

@@ -95,7 +95,7 @@ async fn copying() {
     rig.until(|rig| !rig.first().stdout.is_empty()).await;
     rig.worker(0).set_rate(0.0);
     rig.prepare(FIRST, 1).await;
-    let (source, target) = (rig.worker(0).memory(), rig.worker(1).memory());
+    let (source, target) = (rig.worker(0).memory(None), rig.worker(1).memory(None));
     let started = Instant::now();
     let present = source.scan(&rig.first().extents).unwrap().present;
     println!("scanning 512 MiB: {:.1?}", started.elapsed());

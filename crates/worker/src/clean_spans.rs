@@ -35,7 +35,8 @@ impl CleanSpans {
     pub fn while_scanning<T>(&self, scan: impl FnOnce(&PageSet) -> T) -> T {
         self.scans.fetch_add(1, SeqCst);
         let starts = self.starts.iter().map(|slot| slot.load(SeqCst));
-        let is_span = |at: &u64| EXTENT_SPACE.contains(at) && at.is_multiple_of(HUGE_PAGE_BYTES);
+        let is_span =
+            |at: &u64| (1..EXTENT_SPACE.end).contains(at) && at.is_multiple_of(HUGE_PAGE_BYTES);
         let result = scan(&starts.filter(is_span).map(span).collect());
         self.scans.fetch_sub(1, SeqCst);
         result

@@ -37,6 +37,8 @@ pub struct FileCache {
     pub layout: Layout,
     page: &'static SharedPage,
     guard: Guard,
+    /// Other processes have it too. They could not tell which spans to free whole, so none is given a huge page.
+    is_shared: bool,
     loaded_at_ms: AtomicU64,
 }
 
@@ -70,16 +72,17 @@ pub fn create_memory(inputs: &[Input], program_bytes: u64) -> io::Result<File> {
 impl FileCache {
     pub fn new(
         memory: File,
-        inputs: &[Input],
+        spec: &JobSpec,
         page: &'static SharedPage,
         has_userfault: bool,
     ) -> io::Result<Self> {
-        let layout = Layout::new(inputs.iter().map(|input| input.bytes));
+        let layout = Layout::new(spec.inputs.iter().map(|input| input.bytes));
         let guard = match has_userfault {
             true => Guard::Faults(Userfault::for_absent_pages()?, Mutex::default()),
             false => Guard::Protection(Mutex::new(ProtectedBlocks::new(layout.clone(), page))),
         };
-        Ok(Self { memory, layout, page, guard, loaded_at_ms: AtomicU64::default() })
+        let is_shared = spec.has_fixed_programs();
+        Ok(Self { memory, layout, page, guard, is_shared, loaded_at_ms: AtomicU64::default() })
     }
 
     /// Must follow the mapping of each input. Blocks of code may be [kept](Self::keep).
@@ -148,7 +151,7 @@ impl FileCache {
         let mut blocks = lock(blocks);
         blocks.add(
             self.layout.offset_of(address),
-            self.layout.suits_huge_pages(address).then_some(address),
+            (!self.is_shared && self.layout.suits_huge_pages(address)).then_some(address),
         );
         let surplus = std::iter::from_fn(|| blocks.take_surplus(most_blocks));
         surplus.take(MOST_FREED_AT_ONCE).try_for_each(|Range { start, end }| {

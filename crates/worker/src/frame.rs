@@ -15,6 +15,8 @@ pub struct Greeting {
     pub program: JobFile,
     pub inputs: Vec<JobFile>,
     pub remote_inputs: Vec<tidewater_model::objects::RemoteInput>,
+    /// It is its worker's first process.
+    pub is_first: bool,
     pub runners: usize,
     pub short_slices: bool,
     pub spares_counter: bool,

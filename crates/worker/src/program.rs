@@ -12,7 +12,7 @@ use object::read::elf::{FileHeader, ProgramHeader};
 use object::{LittleEndian as LE, elf};
 use std::ops::Range;
 use tidewater_abi::note;
-use tidewater_model::{MIN_EXTENT_BYTES, PAGE_BYTES};
+use tidewater_model::{FIXED_EXTENT, MIN_EXTENT_BYTES, PAGE_BYTES};
 
 /// How far any stack may grow. It is also the size of a pthread's, unless the program asks for another.
 pub(crate) const USUAL_STACK_BYTES: u64 = 16 << 20;
@@ -25,6 +25,8 @@ const MOST_SPARED_BYTES: u64 = 1 << 30;
 /// Covers glibc's first `brk`, so that a small program never has to ask for memory.
 const FIRST_HEAP_BYTES: u64 = 192 << 10;
 const LEAST_HEAP_ROOM_BYTES: u64 = 24 << 20;
+/// What a thread is charged for having one of its worker's processes to itself.
+pub const OWN_PROCESS_BYTES: u64 = 8 << 20;
 const MAX_IMAGE_BYTES: u64 = 1 << 40;
 const MAX_ALIGN_BYTES: u64 = 2 << 20;
 const MAX_SEGMENTS: usize = 16;
@@ -45,16 +47,20 @@ pub struct Footprint {
     pub uses_mpi_alone: bool,
     /// It needs a loader and libraries.
     pub is_dynamic: bool,
+    /// It is linked at fixed addresses.
+    pub is_fixed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadProgram {
-    #[error("the program is not an ELF executable; {HOW_TO_BUILD}")]
+    #[error(
+        "the program is not an ELF executable, nor a script that starts with `#!`; {HOW_TO_BUILD}"
+    )]
     NotElf,
     #[error("the program is for another processor; {HOW_TO_BUILD}")]
     WrongMachine,
-    #[error("the program is linked at a fixed address, and must be a PIE; {HOW_TO_BUILD}")]
-    NotPie,
+    #[error("the program is linked at a fixed address below 1 MiB or past 16 GiB; {HOW_TO_BUILD}")]
+    OutOfReach,
     #[error("the program is corrupt or truncated ({0}); {HOW_TO_BUILD}")]
     Corrupt(&'static str),
 }
@@ -78,6 +84,8 @@ pub(crate) fn end_of_segments(head: &[u8], file_bytes: u64) -> Option<u64> {
 /// A checked program. Addresses count from the start of the image.
 #[derive(Debug)]
 pub(crate) struct Image {
+    /// Where it must start, unless it is position-independent.
+    pub fixed_base: Option<u64>,
     pub entry: u64,
     pub headers_at: u64,
     pub header_count: u64,
@@ -143,7 +151,8 @@ impl Image {
         }
         let stack = headers.iter().find(|h| h.p_type(LE) == elf::PT_GNU_STACK);
         let stack_bytes = stack.map_or(0, |h| h.p_memsz(LE).min(MAX_IMAGE_BYTES));
-        Ok(Self {
+        let image = Self {
+            fixed_base: None,
             entry,
             headers_at: holder.memory.start + (table - holder.file.start),
             header_count: headers.len() as u64,
@@ -154,7 +163,20 @@ impl Image {
             least_stack_bytes: stack_bytes.next_multiple_of(PAGE_BYTES).max(USUAL_STACK_BYTES),
             executable_stack: stack.is_some_and(|h| h.p_flags(LE) & elf::PF_X != 0),
             segments,
-        })
+        };
+        if header.e_type(LE) == elf::ET_EXEC { image.into_fixed() } else { Ok(image) }
+    }
+
+    /// Makes the addresses of a program that is linked at fixed ones count from its first page.
+    fn into_fixed(mut self) -> Result<Self, BadProgram> {
+        let base = self.segments[0].pages().start;
+        if base < FIXED_EXTENT.base || self.end > FIXED_EXTENT.range().end {
+            return Err(BadProgram::OutOfReach);
+        }
+        let own = [&mut self.entry, &mut self.headers_at, &mut self.private_from, &mut self.end];
+        let segments = self.segments.iter_mut().map(|segment| &mut segment.memory);
+        segments.flat_map(|it| [&mut it.start, &mut it.end]).chain(own).for_each(|at| *at -= base);
+        Ok(Self { fixed_base: Some(base), ..self })
     }
 
     /// Where the image lies in a first extent of `home_bytes`.
@@ -177,6 +199,7 @@ impl Image {
         Footprint {
             uses_mpi_alone: false,
             is_dynamic: self.loader_path.is_some(),
+            is_fixed: self.fixed_base.is_some(),
             birth_bytes: self.end - self.private_from + FIRST_STACK_BYTES + FIRST_HEAP_BYTES,
             home_bytes: home_bytes.expect("an image's size is bounded"),
         }
@@ -242,8 +265,7 @@ fn read_headers(file: &[u8]) -> Result<Headers<'_>, BadProgram> {
     }
     let headers = header.program_headers(LE, file).map_err(unreadable)?;
     match header.e_type(LE) {
-        elf::ET_DYN => Ok((header, headers)),
-        elf::ET_EXEC => Err(BadProgram::NotPie),
+        elf::ET_DYN | elf::ET_EXEC => Ok((header, headers)),
         _ => Err(BadProgram::NotElf),
     }
 }

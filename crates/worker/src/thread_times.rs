@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tidewater_model::ThreadId;
 
-const ROWS: usize = 64;
+pub const ROWS: usize = 64;
 /// A thread's time is published in steps of this, since neighbouring rows share a cache line.
 const GRAIN: Duration = Duration::from_millis(1);
 

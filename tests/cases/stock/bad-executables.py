@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A malformed or fixed-address executable gets a clear error, from `run` or from `execve`, and no damage to one ends its worker."""
+"""A malformed executable, or one that is linked too low, gets a clear error, from `run` or from `execve`, and no damage to one ends its worker."""
 import random
 
 from stock_rig import HERE, SCRATCH, Cluster, expect, gcc, verdict
@@ -12,7 +12,7 @@ def executable(name: str, contents: bytes) -> str:
 
 
 good = gcc("uses-plugin.c", "bad/bin/good", HERE / "plugin.c").read_bytes()
-gcc("uses-plugin.c", "bad/bin/fixed", HERE / "plugin.c", "-no-pie")
+gcc("uses-plugin.c", "bad/bin/fixed", HERE / "plugin.c", "-no-pie", "-Wl,-Ttext-segment=0x10000")
 gcc("uses-plugin.c", "bad/bin/orphan", HERE / "plugin.c", "-Wl,--dynamic-linker=/no/loader")
 executable("bad/bin/cut", good[:-20_000])
 executable("bad/bin/circle", f"#!{SCRATCH}/bad/bin/circle\n".encode())

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Writes gigabytes.
 """Python uses numpy, a pool of processes, a subprocess and an alarm as it does natively, while it is moved and killed.
-Debian's is linked at a fixed address, so this installs conda-forge's, unless PYTHON_ENVIRONMENT names a folder that has one."""
+This installs conda-forge's, which is position-independent, unless PYTHON_ENVIRONMENT names a folder that has one."""
 import os
 import shutil
 import subprocess

@@ -103,6 +103,41 @@ def compare(cluster: Cluster, options: Sequence[Word], command: Sequence[Word], 
     return out
 
 
+def debians_python() -> str:
+    """Its path. Skips the case unless it is linked at a fixed address, and has numpy."""
+    path = Path("/usr/bin/python3")
+    if not (path.exists() and path.read_bytes()[16] == 2 and Path("/usr/lib/python3/dist-packages/numpy").exists()):
+        skip("there is no Python at a fixed address with numpy; on Debian, apt install python3-numpy")
+    return str(path)
+
+
+def disturb_ranks(cluster: Cluster, job: str) -> None:
+    """Moves any rank, kills its node and suspends the job, in a random order, while the job lasts."""
+    faults = [fault for _ in range(2) for fault in CHANCE.sample(["kill", "suspend", *["move"] * 6], 8)]
+    done, deadline = set(), time.time() + 200
+    while faults and time.time() < deadline and (threads := cluster.listing("threads", job)):
+        rank = CHANCE.randrange(len(threads))
+        if threads[rank]["state"] == "running":
+            here, fault = threads[rank]["node"], faults.pop()
+            if fault == "kill":
+                cluster.kill(here)
+                cluster.start(here)
+            elif fault == "suspend":
+                cluster.call("suspend", job)
+                cluster.call("resume", job)
+            else:
+                cluster.call("move", job, "--rank", rank, "--to", CHANCE.choice([node for node in cluster.nodes if node != here]))
+            done.add(fault)
+        time.sleep(CHANCE.uniform(0, 0.2))
+    status, _, why = cluster.call("wait", job, limit=240)
+    if status != 0:
+        verdict(False, f"with SEED={SEED}, the job gave status {status}: {cluster.call('logs', job)[2][-600:]} {why}")
+    if complaints := [line for node in cluster.nodes for line in cluster.log(node).splitlines() if "its worker says" in line]:
+        verdict(False, f"with SEED={SEED}, a worker failed: {complaints[:2]}")
+    if len(done) < 3:
+        cannot_tell(f"the job ended after only {done}")
+
+
 def expect(cluster: Cluster, words: Sequence[Word], status: int, out: str = "", err: str = "") -> None:
     """Demands this status and output of `run`. Standard error must have `err` in it, or else be empty."""
     got = cluster.call("run", *words, limit=240)

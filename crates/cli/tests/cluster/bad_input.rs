@@ -36,10 +36,10 @@ fn run(mode: &str) -> String {
 }
 
 #[test]
-fn a_program_that_is_not_a_pie_is_refused_with_how_to_build_it() {
+fn a_program_that_is_linked_too_low_is_refused_with_how_to_build_it() {
     beside_a_bystander(|cluster| {
-        compile("behave.c", "-no-pie", &cluster.path("dynamic"));
-        compile("behave.c", "-static", &cluster.path("fixed"));
+        compile("behave.c", "-no-pie -Wl,-Ttext-segment=0x10000", &cluster.path("dynamic"));
+        compile("behave.c", "-static -Wl,-Ttext-segment=0x10000", &cluster.path("fixed"));
         cluster.tidewater("run dynamic").refused(&[
             "fixed address",
             "tidewater build",

@@ -10,12 +10,14 @@ use std::path::{Path, PathBuf};
 use tidewater_model::image::{SHEBANG_BYTES, shebang};
 
 pub enum Executable {
-    Static,
+    Static {
+        is_fixed: bool,
+    },
     /// A library names no loader.
     Dynamic {
         loader: Option<PathBuf>,
+        is_fixed: bool,
     },
-    Fixed,
     Script {
         interpreter: PathBuf,
         argument: Option<String>,
@@ -41,16 +43,21 @@ impl Executable {
 
     /// Whether threads can share its pages.
     pub fn is_code(&self) -> bool {
-        matches!(self, Self::Static | Self::Dynamic { .. })
+        matches!(self, Self::Static { .. } | Self::Dynamic { .. })
+    }
+
+    /// Whether it is linked at fixed addresses.
+    pub fn is_fixed(&self) -> bool {
+        matches!(self, Self::Static { is_fixed: true } | Self::Dynamic { is_fixed: true, .. })
     }
 
     fn read_elf(file: &ReadCache<File>) -> Option<Self> {
         let header = elf::FileHeader64::<LE>::parse(file).ok()?;
-        match (header.e_machine(LE), header.e_type(LE)) {
-            (elf::EM_X86_64, elf::ET_DYN) => {}
-            (elf::EM_X86_64, elf::ET_EXEC) => return Some(Self::Fixed),
+        let is_fixed = match (header.e_machine(LE), header.e_type(LE)) {
+            (elf::EM_X86_64, elf::ET_DYN) => false,
+            (elf::EM_X86_64, elf::ET_EXEC) => true,
             _ => return None,
-        }
+        };
         let (mut loader, mut has_needs) = (None, false);
         for segment in header.program_headers(LE, file).ok()? {
             if let Some(path) = segment.interpreter(LE, file).ok()? {
@@ -59,6 +66,10 @@ impl Executable {
             let entries = segment.dynamic(LE, file).ok()?.unwrap_or_default();
             has_needs |= entries.iter().any(|entry| entry.tag32(LE) == Some(elf::DT_NEEDED));
         }
-        Some(if loader.is_some() || has_needs { Self::Dynamic { loader } } else { Self::Static })
+        Some(if loader.is_some() || has_needs {
+            Self::Dynamic { loader, is_fixed }
+        } else {
+            Self::Static { is_fixed }
+        })
     }
 }

@@ -2,6 +2,7 @@
 
 mod executable;
 mod libraries;
+pub mod python;
 mod tree;
 
 use crate::{Error, Launch};
@@ -26,30 +27,28 @@ pub struct Image {
     /// The code of each `--image` folder, and its data. They do not depend on the job's program.
     pub folders: Vec<Files>,
     pub others: Files,
+    /// A command or an interpreter is linked at fixed addresses.
+    pub has_fixed_programs: bool,
     /// The job's variables, with its search paths.
     pub env: Vec<(String, String)>,
 }
 
-/// The ELF file that the job begins in, and its image. A static program that is alone needs none.
+/// The ELF file that the job begins in, and its image. A static PIE that is alone needs none.
 pub fn gather(launch: &Launch) -> Result<(PathBuf, Option<Image>), Error> {
     let mut builder = Builder::new(launch)?;
     let command = builder.find(&launch.program)?;
     let is_alone = launch.with.is_empty() && launch.images.is_empty();
     // The cluster says what is wrong with a file that is no program.
-    if is_alone && matches!(Executable::read(&command)?, Executable::Static | Executable::Other) {
+    if is_alone
+        && matches!(
+            Executable::read(&command)?,
+            Executable::Static { is_fixed: false } | Executable::Other
+        )
+    {
         return Ok((command, None));
     }
-    let mut folders = Vec::new();
-    for folder in &launch.images {
-        builder.tree.add_folder(&absolute(folder)?)?;
-        let mut files = mem::take(&mut builder.tree.files);
-        folders.push(files.extract_if(.., |name, _| image::is_code(name)).collect::<Files>());
-        folders.push(files);
-    }
-    let code = folders.iter().flatten().filter(|(name, _)| image::is_code(name));
-    // A folder may well have plugins that cannot be loaded here, so what they lack is no error.
-    let needed = Libraries::of(code.map(|(_, path)| path), &builder.library_path)?;
-    builder.add_libraries(&needed)?;
+    let images = launch.images.iter().map(|folder| absolute(folder));
+    let mut folders = builder.add_folders(&images.collect::<Result<Vec<_>, _>>()?)?;
 
     let command = absolute(&command)?;
     let mut libraries = 0;
@@ -58,13 +57,20 @@ pub fn gather(launch: &Launch) -> Result<(PathBuf, Option<Image>), Error> {
         libraries = libraries.max(builder.add_command(&path, 0)?.1);
     }
     let (program, own_libraries) = builder.add_command(&command, 0)?;
-    let env = builder.env(&launch.env)?;
+    let (packages, modules): (Vec<_>, _) =
+        python::modules(&builder.executables, launch)?.into_iter().partition(|path| path.is_dir());
+    folders.extend(builder.add_folders(&packages)?);
+    builder.add_modules(&modules)?;
+    let has_fixed_programs = builder.has_fixed_programs;
+    // Each thread would deliver its own compiled copies of the modules that are inputs.
+    let defaults = (!packages.is_empty()).then(|| ("PYTHONDONTWRITEBYTECODE".into(), "1".into()));
+    let env = builder.env(&Vec::from_iter(defaults.into_iter().chain(launch.env.clone())))?;
     let Tree { mut manifest, files: others } = builder.tree;
     manifest.command = text(&command)?.into();
     let is_by_name = is_bare(&launch.program);
     manifest.first_argument = text(if is_by_name { &launch.program } else { &command })?.into();
     manifest.libraries = libraries.max(own_libraries) as u32;
-    Ok((program, Some(Image { manifest, folders, others, env })))
+    Ok((program, Some(Image { manifest, folders, others, has_fixed_programs, env })))
 }
 
 struct Builder {
@@ -75,6 +81,9 @@ struct Builder {
     /// What the job's `PATH` must have.
     command_folders: Vec<PathBuf>,
     library_folders: BTreeSet<PathBuf>,
+    /// The commands and their interpreters, as they were named.
+    executables: BTreeSet<PathBuf>,
+    has_fixed_programs: bool,
 }
 
 impl Builder {
@@ -87,8 +96,38 @@ impl Builder {
         let list = given.map(|(_, value)| value.into()).or_else(|| env::var_os(LIBRARY_PATH));
         let library_path =
             list.iter().flat_map(env::split_paths).flat_map(path::absolute).collect();
-        let (tree, library_folders) = Default::default();
-        Ok(Self { tree, path, library_path, command_folders, library_folders })
+        let (tree, library_folders, executables, has_fixed_programs) = Default::default();
+        Ok(Self {
+            tree,
+            path,
+            library_path,
+            command_folders,
+            library_folders,
+            executables,
+            has_fixed_programs,
+        })
+    }
+
+    /// Returns the code and the data that each of them adds.
+    fn add_folders(&mut self, paths: &[PathBuf]) -> Result<Vec<Files>, Error> {
+        let (others, mut folders) = (mem::take(&mut self.tree.files), Vec::new());
+        for path in paths {
+            self.tree.add_folder(path)?;
+            let mut files = mem::take(&mut self.tree.files);
+            folders.push(files.extract_if(.., |name, _| image::is_code(name)).collect::<Files>());
+            folders.push(files);
+        }
+        self.tree.files = others;
+        let code = folders.iter().flatten().filter(|(name, _)| image::is_code(name));
+        // A folder may well have plugins that cannot be loaded here, so what they lack is no error.
+        let needed = Libraries::of(code.map(|(_, path)| path), &self.library_path)?;
+        self.add_libraries(&needed).and(Ok(folders))
+    }
+
+    fn add_modules(&mut self, paths: &[PathBuf]) -> Result<(), Error> {
+        let real = paths.iter().map(|path| self.tree.add(path)).collect::<Result<Vec<_>, _>>()?;
+        let code = real.iter().filter(|path| path.extension().is_some_and(|it| it == "so"));
+        self.add_libraries(&Libraries::of(code, &self.library_path)?)
     }
 
     /// A bare name is a file in the current folder, or else a command on the path.
@@ -114,9 +153,11 @@ impl Builder {
         let refuse = |why: &str| Error::Invalid(format!("cannot run {}: {why}", path.display()));
         let kind = Executable::read(path)?;
         let real = self.tree.add(path)?;
+        self.executables.insert(path.into());
+        self.has_fixed_programs |= kind.is_fixed();
         match kind {
-            Executable::Static => Ok((real, 0)),
-            Executable::Dynamic { loader } => {
+            Executable::Static { .. } => Ok((real, 0)),
+            Executable::Dynamic { loader, .. } => {
                 let needed = Libraries::of([&real], &self.library_path)?;
                 if let Some(name) = needed.missing.first() {
                     return Err(refuse(&format!(
@@ -148,10 +189,6 @@ impl Builder {
                 }
                 Ok((program, libraries))
             }
-            Executable::Fixed => Err(refuse(
-                "it is linked at a fixed address, and must be a PIE; use another build of it, or \
-                 make one with `-pie`, `-static-pie` or `tidewater build`",
-            )),
             Executable::Other => Err(refuse(
                 "it is neither a script that begins with `#!` nor a whole ELF file for x86-64",
             )),

@@ -186,12 +186,22 @@ fn inspect(store: &Store, submit: &Submit, bytes: u64) -> Result<Footprint> {
         let text = format!("{name} is {size}, and a program is at most {most}; strip it");
         return Err(Error::Invalid(text));
     }
-    let footprint = block_in_place(|| {
+    let mut footprint = block_in_place(|| {
         let head = store.blobs().read(submit.program, 0, HEAD_BYTES).map_err(store_error)?;
         program::inspect_head(&head, bytes)
             .map_err(|bad| Error::Invalid(format!("cannot run {name}: {bad}")))
     })?;
-    if footprint.is_dynamic && !submit.inputs.iter().any(|input| input.name == image::MANIFEST) {
+    let has_input = |name| submit.inputs.iter().any(|input| input.name == name);
+    if has_input(image::FIXED) {
+        footprint.birth_bytes += program::OWN_PROCESS_BYTES;
+    }
+    if footprint.is_fixed && !(has_input(image::FIXED) && has_input(image::MANIFEST)) {
+        return Err(Error::Invalid(format!(
+            "cannot run {name}: it is linked at a fixed address, and the job has no image that \
+             says so; start it with `tidewater run`"
+        )));
+    }
+    if footprint.is_dynamic && !has_input(image::MANIFEST) {
         return Err(Error::Invalid(format!(
             "cannot run {name}: it is dynamically linked, and the job has no image with its \
              libraries; start it with `tidewater run`"

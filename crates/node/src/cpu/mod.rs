@@ -3,6 +3,7 @@
 pub mod cgroup;
 pub mod demand_check;
 pub mod headroom;
+pub mod process_rate;
 pub mod spending;
 pub mod tenants;
 
@@ -199,7 +200,7 @@ impl Session {
                 pinning = rate.pinning;
             }
             self.cpu.pinned.extend(pinning.map(|it| (worker.serial, it)));
-            worker.process.set_rate(rate.cpus);
+            worker.set_rate(now - self.cpu.began, rate.cpus);
             worker.process.set_paced(rate.is_paced);
             let is_held = rate.stop || has_lapsed;
             worker.demand_check.node_cpus = self.node.spec.cpus;

@@ -5,7 +5,7 @@
 
 use crate::session::Session;
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_model::{Extent, ThreadId, ThreadKey};
+use tidewater_model::{Extent, FIXED_EXTENT, ThreadId, ThreadKey};
 use tidewater_protocol::custody::Phase;
 
 /// Each claimed extent's end and user, by its base.
@@ -38,8 +38,10 @@ impl Session {
         for thread in self.hosted(key.job).claims.rivals(key.thread, &extents) {
             self.take_from(ThreadKey { thread, ..key }, &extents);
         }
+        let has_fixed = !extents.is_empty() && self.hosted(key.job).job.spec.has_fixed_programs();
         let copy = &mut self.thread(key).copy;
-        copy.tracker.lock().extents.clone_from(&extents);
+        copy.tracker.lock().extents =
+            extents.iter().copied().chain(has_fixed.then_some(FIXED_EXTENT)).collect();
         let old = std::mem::replace(&mut copy.extents, extents.clone());
         self.hosted(key.job).claims.replace(key.thread, &old, &extents);
     }

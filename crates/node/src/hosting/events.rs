@@ -21,10 +21,7 @@ const BACKLOG_CHILDREN: usize = 4096;
 const LOG_BYTES: u64 = 160 << 20;
 
 impl Session {
-    pub fn on_worker_message(&mut self, job: JobId, serial: u64, mut message: FromWorker) {
-        if !self.is_current_worker(job, serial) {
-            return;
-        }
+    pub fn on_worker_message(&mut self, job: JobId, mut message: FromWorker) {
         if let Err(what) = message.vet() {
             return self.kill_worker(job, what);
         }
@@ -36,12 +33,10 @@ impl Session {
             FromWorker::Thread(thread, event) => (thread, event),
         };
         let dropping = &mut self.hosted(job).worker.as_mut().expect("it is current").dropping;
-        if let Some(Dropping { unanswered, charge_bytes, .. }) = dropping.get_mut(&thread) {
+        if let Some(Dropping { unanswered, .. }) = dropping.get_mut(&thread) {
             *unanswered -= u32::from(matches!(event, Event::Dropped));
             if *unanswered == 0 {
-                let freed_bytes = *charge_bytes;
-                dropping.remove(&thread);
-                self.overhead.dropping_bytes -= freed_bytes;
+                self.on_dropped(ThreadKey { job, thread });
             }
             return;
         }
@@ -192,7 +187,9 @@ impl Session {
     }
 
     fn attach_memory(&mut self, key: ThreadKey) {
-        let memory = self.worker(key.job).expect("it has just spoken").process.memory();
+        let worker = &self.worker(key.job).expect("it has just spoken").process;
+        worker.schedule_like_others(key.thread);
+        let memory = worker.memory(Some(key.thread));
         self.thread(key).copy.tracker.lock().attach(memory);
     }
 

@@ -3,7 +3,7 @@
 //! | about | modules |
 //! |---|---|
 //! | a job | [`jobs`], [`blobs`], [`unfit`] |
-//! | its worker | [`workers`], [`claims`], [`stop`]; [`events`] checks what it says |
+//! | its worker | [`workers`], [`senders`], [`claims`], [`stop`]; [`events`] checks what it says |
 //! | a thread | [`resident`], [`wishes`], [`loans`], [`ending`] |
 
 pub mod blobs;
@@ -13,6 +13,7 @@ pub mod events;
 pub mod jobs;
 pub mod loans;
 pub mod resident;
+pub mod senders;
 pub mod stop;
 pub mod totals;
 pub mod unfit;

@@ -1,8 +1,12 @@
 //! Starts and ends each job's worker, and puts threads into it.
 //!
-//! A job has a worker for as long as it has threads in memory here. Each worker gets a serial, so
+//! A job has a worker for as long as it has threads in memory here. Each process gets a serial, so
 //! that what an earlier one said is never taken for its successor's.
+//!
+//! If the job has programs that are linked at fixed addresses, its worker has a process for each thread, from
+//! when that enters until it has been dropped. If any of them dies, the worker has.
 
+use super::senders::Senders;
 use super::stop::{Reason, Stop};
 use crate::memory::mail_room;
 use crate::memory::unread;
@@ -13,11 +17,15 @@ use std::time::{Duration, Instant};
 use tidewater_model::{Extent, JobId, ThreadId, ThreadKey};
 use tidewater_protocol::entry::Op;
 use tidewater_protocol::wire::worker::{Command, ToWorker};
-use tidewater_worker::host::{Receiver, Sender, Setup, Worker};
+use tidewater_worker::host::{Owner, Receiver, Sender, Setup, Worker};
+
+/// A process's job, owner and serial.
+type ProcessId = (JobId, Owner, u64);
 
 pub struct Running {
     pub process: Worker,
-    pub sender: Sender,
+    pub senders: Senders,
+    /// That of its first process.
     pub serial: u64,
     pub threads: usize,
     pub stop: Stop,
@@ -35,78 +43,14 @@ pub struct Running {
     pub scales: Scales,
     /// When it last failed to take in a thread that was moving here.
     pub refused_at: Option<Instant>,
+    process_rate: crate::cpu::process_rate::ProcessRate,
 }
 
-impl Session {
-    /// Puts a thread into its job's worker with `command`, starting the worker if need be.
-    /// If that cannot be done, the thread is turned away or given back.
-    pub fn enter_worker(&mut self, key: ThreadKey, extents: Vec<Extent>, command: Command) -> bool {
-        if self.worker(key.job).is_some_and(Running::is_full) {
-            self.turn_away(key);
-            return false;
-        }
-        self.claim_extents(key, extents);
-        if self.hosted(key.job).worker.is_none()
-            && let Err(error) = self.start_worker(key.job)
-        {
-            self.give_job_back(key.job, format!("cannot start a worker: {error}"));
-            return false;
-        }
-        self.hosted(key.job).worker.as_mut().expect("just started").threads += 1;
-        self.thread(key).copy.in_worker = true;
-        self.command(key, command);
-        true
-    }
-
-    fn start_worker(&mut self, job: JobId) -> std::io::Result<()> {
-        let (serial, handle, deadline) =
-            (self.serial(), self.handle.clone(), self.fence.deadline());
-        let is_fenced = self.fence.is_fenced();
-        let timer_slack = crate::cpu::timer_slack(self.node.spec.cpus);
-        let runners = self.node.spec.cpus.ceil() as usize;
-        let short_slices = crate::cpu::wants_short_slices(self.node.spec.cpus);
-        let (clock_origin, machine) = (self.node.clock.origin(), self.node.spec.machine.clone());
-        self.fetch_files_if_missing(job);
-        let mail_debt_bytes = self.mail_debts.elsewhere_bytes(job);
-        if let Some(why) = self.why_program_has_no_room(job) {
-            return Err(std::io::Error::other(why));
-        }
-        let tenant = self.hosted(job).job.tenant;
-        let mut own = self.jobs.values().filter(|hosted| hosted.job.tenant == tenant);
-        let backlogs = own.find_map(|it| Some(it.worker.as_ref()?.sender.backlogs().clone()));
-        // A worker's word is taken only for tasks of its own array.
-        let array = self.jobs[&job].job.reference().job;
-        let mut tasks = self.jobs.values().filter(|hosted| hosted.job.reference().job == array);
-        let spares_counter =
-            tasks.any(|it| it.worker.as_ref().is_some_and(|it| it.process.spares_counter()));
-        let cgroup = self.node.tenants.workers_entrance(tenant);
-        let node = self.node.clone();
-        let hosted = self.hosted(job);
-        let files = hosted.files.as_ref().ok_or(std::io::Error::other("its files are missing"))?;
-        let remote = files.remote.as_ref().map(|cache| cache.connect(&node, job)).transpose()?;
-        let (process, sender, receiver) = Worker::spawn(Setup {
-            exe: "/proc/self/exe".into(),
-            job: &hosted.job,
-            program: &files.program,
-            inputs: &files.inputs,
-            remote: remote.as_ref(),
-            runners,
-            timer_slack,
-            short_slices,
-            spares_counter,
-            cgroup,
-            backlogs: backlogs.unwrap_or_default(),
-        })?;
-        process.set_clock_origin(clock_origin);
-        process.set_machine(&machine);
-        process.set_lease(deadline);
-        process.set_mail_room(mail_room::FREE_BYTES);
-        process.set_mail_debt(mail_debt_bytes);
-        sender.send(ToWorker::Recoveries(hosted.recoveries.count));
-        tokio::spawn(listen(handle, job, serial, receiver, sender.clone()));
-        let worker = hosted.worker.insert(Running {
+impl Running {
+    fn new(process: Worker, serial: u64) -> Self {
+        Self {
             process,
-            sender,
+            senders: Senders::default(),
             serial,
             threads: 0,
             stop: Stop::default(),
@@ -120,26 +64,154 @@ impl Session {
             landing_mappings: HashMap::new(),
             scales: Scales::default(),
             refused_at: None,
-        });
+            process_rate: Default::default(),
+        }
+    }
+
+    pub fn set_rate(&mut self, now: Duration, mut cpus: f64) {
+        if self.process.has_process_per_thread() {
+            if self.threads as f64 > cpus.ceil() {
+                // Each would take all of the rate for spare, and spin.
+                self.process.set_contended(true);
+            }
+            cpus = self.process_rate.divide(now, cpus, self.process.busy_times());
+        }
+        self.process.set_rate(cpus);
+    }
+}
+
+impl Session {
+    /// Puts a thread into its job's worker with `command`, starting the worker if need be.
+    /// If that cannot be done, the thread is turned away or given back.
+    pub fn enter_worker(&mut self, key: ThreadKey, extents: Vec<Extent>, command: Command) -> bool {
+        if self.worker(key.job).is_some_and(Running::is_full) {
+            self.turn_away(key);
+            return false;
+        }
+        self.claim_extents(key, extents);
+        if self.sender(key).is_none()
+            && let Err(error) = self.start_process(key)
+        {
+            let what = format!("cannot start a worker: {error}");
+            match self.worker(key.job) {
+                Some(_) => self.give_back(key.job, vec![key], &what),
+                None => self.give_job_back(key.job, what),
+            }
+            return false;
+        }
+        self.hosted(key.job).worker.as_mut().expect("just started").threads += 1;
+        self.thread(key).copy.in_worker = true;
+        self.command(key, command);
+        true
+    }
+
+    fn start_process(&mut self, ThreadKey { job, thread }: ThreadKey) -> std::io::Result<()> {
+        let began = Instant::now();
+        let owner = self.hosted(job).job.spec.has_fixed_programs().then_some(thread);
+        let (serial, handle, deadline) =
+            (self.serial(), self.handle.clone(), self.fence.deadline());
+        let is_fenced = self.fence.is_fenced();
+        let timer_slack = crate::cpu::timer_slack(self.node.spec.cpus);
+        let runners = if owner.is_some() { 1 } else { self.node.spec.cpus.ceil() as usize };
+        let short_slices = crate::cpu::wants_short_slices(self.node.spec.cpus);
+        let (clock_origin, machine) = (self.node.clock.origin(), self.node.spec.machine.clone());
+        self.fetch_files_if_missing(job);
+        let mail_debt_bytes = self.mail_debts.elsewhere_bytes(job);
+        if let Some(why) = self.why_program_has_no_room(job) {
+            return Err(std::io::Error::other(why));
+        }
+        let tenant = self.hosted(job).job.tenant;
+        let mut own = self.jobs.values().filter(|hosted| hosted.job.tenant == tenant);
+        let backlogs = own.find_map(|it| it.worker.as_ref()?.senders.backlogs());
+        // A worker's word is taken only for tasks of its own array.
+        let array = self.jobs[&job].job.reference().job;
+        let mut tasks = self.jobs.values().filter(|hosted| hosted.job.reference().job == array);
+        let spares_counter =
+            tasks.any(|it| it.worker.as_ref().is_some_and(|it| it.process.spares_counter()));
+        let cgroup = self.node.tenants.workers_entrance(tenant);
+        let node = self.node.clone();
+        let hosted = self.hosted(job);
+        let files = hosted.files.as_ref().ok_or(std::io::Error::other("its files are missing"))?;
+        let remote = files.remote.as_ref().map(|cache| cache.connect(&node, job)).transpose()?;
+        let setup = Setup {
+            exe: "/proc/self/exe".into(),
+            job: &hosted.job,
+            owner,
+            program: &files.program,
+            inputs: &files.inputs,
+            remote: remote.as_ref(),
+            runners,
+            timer_slack,
+            short_slices,
+            spares_counter,
+            cgroup,
+            backlogs: backlogs.unwrap_or_default(),
+        };
+        let (worker, (sender, receiver)) = match &mut hosted.worker {
+            Some(worker) => {
+                let ends = worker.process.add_process(setup)?;
+                (worker, ends)
+            }
+            none => {
+                let (process, sender, receiver) = Worker::spawn(setup)?;
+                process.set_mail_room(mail_room::FREE_BYTES);
+                process.set_mail_debt(mail_debt_bytes);
+                (none.insert(Running::new(process, serial)), (sender, receiver))
+            }
+        };
+        worker.process.set_clock_origin(clock_origin);
+        worker.process.set_machine(&machine);
+        worker.process.set_lease(deadline);
+        sender.send(ToWorker::Recoveries(hosted.recoveries.count));
+        tokio::spawn(listen(handle, (job, owner, serial), receiver, sender.clone()));
+        worker.senders.add(owner, serial, sender);
         worker.set_stopped(Reason::Fenced, is_fenced, Instant::now());
         self.cpu.step_now();
         self.count_overhead();
+        if owner.is_some() {
+            self.restores.note_process_start(began);
+        }
         Ok(())
     }
 
-    pub fn is_current_worker(&self, job: JobId, serial: u64) -> bool {
-        self.worker(job).is_some_and(|worker| worker.serial == serial)
+    /// The worker holds no former copy of the thread. Its own process ends, unless it has come back to that.
+    pub fn on_dropped(&mut self, key: ThreadKey) {
+        let Some(worker) = self.jobs.get_mut(&key.job).and_then(|it| it.worker.as_mut()) else {
+            return;
+        };
+        self.overhead.dropping_bytes -=
+            worker.dropping.remove(&key.thread).map_or(0, |it| it.charge_bytes);
+        if self.threads.get(&key).is_none_or(|thread| !thread.copy.in_worker) {
+            worker.senders.remove(key.thread);
+            worker.process.end_process(key.thread);
+        }
+    }
+
+    fn has_process(&self, (job, owner, serial): ProcessId) -> bool {
+        self.worker(job).is_some_and(|worker| worker.senders.has(owner, serial))
+    }
+
+    /// That of the process which has the thread, or would.
+    pub fn sender(&self, key: ThreadKey) -> Option<&Sender> {
+        self.worker(key.job)?.senders.of(key.thread)
     }
 
     pub fn worker(&self, job: JobId) -> Option<&Running> {
         self.jobs.get(&job)?.worker.as_ref()
     }
 
-    fn on_worker_died(&mut self, job: JobId) {
+    fn on_worker_died(&mut self, job: JobId, owner: Owner) {
         let has_run = self.keys_of(job).iter().any(|key| self.threads[key].copy.started);
-        if !has_run && self.worker(job).is_some_and(|worker| worker.process.lacked_runners()) {
-            let what = "cannot start a worker's kernel threads; raise its `ulimit -u` or TasksMax";
+        let lacked_runners = self.worker(job).is_some_and(|worker| worker.process.lacked_runners());
+        let what = "cannot start a worker's kernel threads; raise its `ulimit -u` or TasksMax";
+        if lacked_runners && !has_run {
             self.give_job_back(job, what.into());
+        } else if lacked_runners
+            && let Some(key) = owner.map(|thread| ThreadKey { job, thread })
+            && self.threads.get(&key).is_some_and(|it| it.copy.in_worker && !it.copy.started)
+        {
+            self.give_back(job, vec![key], what);
+            self.on_dropped(key);
         } else {
             // A worker also dies to say that it has found damage in one of its files.
             let is_machines_fault = self.node.library.has_found_damage_lately()
@@ -180,18 +252,22 @@ impl Session {
             self.urge_heartbeat.notify_one();
             let dropping_bytes: u64 = worker.dropping.values().map(|it| it.charge_bytes).sum();
             self.overhead.dropping_bytes -= dropping_bytes;
-            self.overhead.dying.insert(worker.serial, worker.process.footprint_bytes());
+            let serials = worker.senders.serials();
+            let each_bytes = worker.process.footprint_bytes() / serials.len() as u64;
+            self.overhead.dying.extend(serials.map(|serial| (serial, each_bytes)));
             self.count_overhead();
         }
     }
 
     pub fn command(&self, key: ThreadKey, command: Command) {
-        self.tell_worker(key.job, ToWorker::Thread(key.thread, command));
+        if let Some(sender) = self.sender(key) {
+            sender.send(ToWorker::Thread(key.thread, command));
+        }
     }
 
     pub fn tell_worker(&self, job: JobId, message: ToWorker) {
         if let Some(worker) = self.worker(job) {
-            worker.sender.send(message);
+            worker.senders.broadcast(message);
         }
     }
 
@@ -210,18 +286,23 @@ impl Session {
     }
 }
 
-/// Hands all that the worker says to the session, and then the news of its death.
-async fn listen(session: Handle, job: JobId, serial: u64, mut worker: Receiver, answers: Sender) {
+/// Hands all that a process says to the session, and then the news of its death.
+async fn listen(session: Handle, id: ProcessId, mut worker: Receiver, answers: Sender) {
+    let (job, owner, serial) = id;
     while let Some(message) = worker.recv().await {
-        session.post(move |session| session.on_worker_message(job, serial, message));
+        session.post(move |session| {
+            if session.has_process(id) {
+                session.on_worker_message(job, message);
+            }
+        });
         tokio::task::consume_budget().await;
         while !unread::has_room_for_answers(&answers) && !answers.is_closed() {
             tokio::time::sleep(Duration::from_millis(2)).await;
         }
     }
     session.post(move |session| {
-        if session.is_current_worker(job, serial) {
-            session.on_worker_died(job);
+        if session.has_process(id) {
+            session.on_worker_died(job, owner);
         }
         // The kernel frees a process's memory before it closes its sockets.
         session.overhead.dying.remove(&serial);

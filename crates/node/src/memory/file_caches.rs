@@ -55,7 +55,7 @@ impl Session {
             let lent_bytes = shares.share(claim(worker)) as u64;
             worker.process.set_file_cache_room(LEAST_CACHE_ROOM_BYTES + lent_bytes);
             if worker.process.must_shrink_file_cache() {
-                worker.sender.send(ToWorker::ShrinkFileCache);
+                worker.senders.broadcast(ToWorker::ShrinkFileCache);
             }
             lent_bytes
         };

@@ -9,17 +9,25 @@
 
 use crate::hosting::workers::Running;
 use crate::session::Session;
+use rustix::process::{Resource, getrlimit};
 use tidewater_model::ThreadKey;
 use tidewater_protocol::custody::Phase;
 use tidewater_worker::max_map_count;
 
 /// One part in this many is left for the worker's own, and for what its threads go on to map.
 const RESERVE_DIVISOR: u64 = 16;
+/// For a worker that has a process for each thread. Each takes about ten of the node's descriptors.
+const MOST_PROCESSES: u64 = 512;
+const DESCRIPTORS_PER_PROCESS: u64 = 32;
 const CANNOT_MAP: &str = "cannot map another of its threads; add a node, or raise vm.max_map_count";
 
 impl Running {
     /// How many threads it could hold, if they were all like those that it has.
     pub fn most_threads(&self) -> Option<f64> {
+        if self.process.has_process_per_thread() {
+            let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+            return Some((descriptors / DESCRIPTORS_PER_PROCESS).clamp(1, MOST_PROCESSES) as f64);
+        }
         let load = self.process.load();
         let usable = max_map_count() - max_map_count() / RESERVE_DIVISOR;
         (load.mappings > 0 && load.mapped_threads > 0)

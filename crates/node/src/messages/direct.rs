@@ -102,6 +102,9 @@ impl Session {
 
     fn may_add_link(&self, job: JobId) -> bool {
         let Some(worker) = self.worker(job) else { return false };
+        if worker.process.has_process_per_thread() {
+            return false;
+        }
         let of_tenant = self.jobs.values().filter(|it| it.job.tenant == self.jobs[&job].job.tenant);
         let count: usize = of_tenant.flat_map(|it| &it.worker).map(|it| it.links.count()).sum();
         worker.links.count() < MOST_LINKS && count < MOST_LINKS_OF_A_TENANT

@@ -7,7 +7,6 @@
 use crate::control::controllers::RETRY;
 use crate::cpu::spending::Work;
 use crate::hosting::resident::Resident;
-use crate::memory::unread;
 use crate::messages::vigil::Vigil;
 use crate::session::Session;
 use std::collections::{BTreeMap, HashMap};
@@ -128,9 +127,8 @@ impl Session {
     fn pass_to_worker(&self, job: JobId, packets: Vec<Packet>) {
         if !packets.is_empty()
             && let Some(worker) = self.worker(job)
-            && unread::has_room_for_mail(&worker.sender)
         {
-            worker.sender.send(ToWorker::Mail(packets));
+            worker.senders.send_mail(packets);
         }
     }
 

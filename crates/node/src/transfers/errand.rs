@@ -16,7 +16,9 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::{Mutex, RwLock};
 use std::sync::Arc;
-use tidewater_model::{EXTENT_SPACE, Extent, LARGE_MEMORY_BYTES, PageSet, TenantId, ThreadKey};
+use tidewater_model::{
+    EXTENT_SPACE, Extent, FIXED_EXTENT, LARGE_MEMORY_BYTES, PageSet, TenantId, ThreadKey,
+};
 use tidewater_protocol::wire::worker::{Capture, Command, Purpose};
 use tidewater_worker::host::{Memory, Scan};
 use tokio::sync::oneshot;
@@ -251,7 +253,7 @@ impl Errand {
 
     /// Protects no page, so it costs the thread no fault, and the next scan shows the same writes.
     pub async fn peek(&self) -> Result<Scan, CalledOff> {
-        self.scan_sparing(&PageSet::from_iter([EXTENT_SPACE])).await
+        self.scan_sparing(&PageSet::from_iter([FIXED_EXTENT.range(), EXTENT_SPACE])).await
     }
 
     /// See [`Memory::scan_sparing`].

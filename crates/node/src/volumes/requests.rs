@@ -193,7 +193,7 @@ impl Session {
         let due =
             Vec::from_iter(loads.difference(loading).take(MOST_LOADS - loading.len()).copied());
         for id in due {
-            if self.worker(key.job).is_some_and(|it| it.sender.backlog_bytes() > BACKLOG_BYTES) {
+            if self.sender(key).is_some_and(|it| it.backlog_bytes() > BACKLOG_BYTES) {
                 return self.stir_at(key, now + RETRY / 10);
             }
             self.requests(key).loading.insert(id);

@@ -50,6 +50,11 @@ impl CacheMemory {
         self.file.as_ref().expect("it has not been dropped")
     }
 
+    /// Without a userfaultfd, a process could not guard the blocks that another has freed.
+    pub fn can_be_shared(&self) -> bool {
+        self.has_userfault
+    }
+
     pub fn held_bytes(&self) -> u64 {
         held_bytes(self.file()).saturating_sub(self.kept_program_bytes)
     }

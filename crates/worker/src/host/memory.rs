@@ -17,7 +17,7 @@ use rustix::process::Pid;
 use std::os::unix::{fs::FileExt, net::UnixDatagram};
 use std::sync::{Arc, OnceLock, Weak};
 use std::{fs::File, io, ops::Range, time::Duration};
-use tidewater_model::{EXTENT_SPACE, Extent, HUGE_PAGE_BYTES, PAGE_BYTES, PageSet};
+use tidewater_model::{EXTENT_SPACE, Extent, FIXED_EXTENT, HUGE_PAGE_BYTES, PAGE_BYTES, PageSet};
 use tokio::process::Child;
 
 const PAGE: usize = PAGE_BYTES as usize;
@@ -314,8 +314,11 @@ fn run_bytes(run: &Range<u64>) -> usize {
 }
 
 fn check_shape(pages: &PageSet, len: usize) -> io::Result<()> {
-    if let (Some(first), Some(last)) = (pages.runs().first(), pages.runs().last()) {
-        in_extent_space(first.start..last.end)?;
+    let fixed = pages.runs().partition_point(|run| run.start < EXTENT_SPACE.start);
+    for runs in <[_; 2]>::from(pages.runs().split_at(fixed)) {
+        if let Some((first, last)) = runs.first().zip(runs.last()) {
+            in_extent_space(first.start..last.end)?;
+        }
     }
     if pages.bytes() != len as u64 {
         let reason = format!("{len} bytes cannot hold exactly {} bytes of pages", pages.bytes());
@@ -325,7 +328,8 @@ fn check_shape(pages: &PageSet, len: usize) -> io::Result<()> {
 }
 
 fn in_extent_space(range: Range<u64>) -> io::Result<Range<u64>> {
-    if range.start < EXTENT_SPACE.start || range.end > EXTENT_SPACE.end {
+    let holds = |it: &Range<u64>| it.start <= range.start && range.end <= it.end;
+    if ![EXTENT_SPACE, FIXED_EXTENT.range()].iter().any(holds) {
         let reason = format!("{range:#x?} lies outside the addresses that threads may have");
         return Err(io::Error::new(io::ErrorKind::InvalidInput, reason));
     }

@@ -8,7 +8,7 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
-const SPACE_BYTES: usize = rustix::cmsg_space!(ScmRights(6));
+const SPACE_BYTES: usize = rustix::cmsg_space!(ScmRights(7));
 
 pub fn send(socket: impl AsFd, descriptors: &[BorrowedFd]) -> io::Result<()> {
     let mut space = [MaybeUninit::uninit(); SPACE_BYTES];

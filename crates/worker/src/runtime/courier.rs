@@ -310,7 +310,7 @@ impl Courier {
         let received = recount(&mut seat.counted_received_bytes, received_bytes + retained_bytes);
         let buffered = recount(&mut seat.counted_buffered_bytes, buffered_bytes);
         for (field, change) in [
-            (&page.mail_bytes, grown),
+            (&self.world.mail_page.mail_bytes, grown),
             (&page.received_mail_bytes, received),
             (&self.world.buffered_bytes, buffered),
             (&page.progress, progress),

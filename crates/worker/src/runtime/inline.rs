@@ -67,6 +67,9 @@ impl Seat {
 
 fn give_birth(io: ThreadIo, world: &'static World) -> Option<(Thread, Home)> {
     let program = Some(&world.program).filter(|program| program.has_room_for_a_thread())?;
+    if program.job.spec.has_fixed_programs() {
+        return None;
+    }
     let home = world.homes.take(program.job.home_bytes.max(LEAST_HOME_BYTES))?;
     Some((Thread::birth(program, Backing::new(None), vec![home.1], io).ok()?, home))
 }

@@ -20,7 +20,7 @@ pub struct MailRoom {
 impl World {
     /// How much more the threads may send.
     pub fn free_mail_bytes(&self) -> u64 {
-        self.page.mail_room().saturating_sub(self.counted_mail_bytes())
+        self.mail_page.mail_room().saturating_sub(self.counted_mail_bytes())
     }
 
     /// How much more they may send before the worker asks for more room.
@@ -29,19 +29,22 @@ impl World {
     }
 
     fn ample_mail_bytes(&self) -> u64 {
-        self.page.mail_room() / 4 * 3
+        self.mail_page.mail_room() / 4 * 3
     }
 
     /// A debt holds back sends, but not what arrives, since receiving may be what pays it.
     fn counted_mail_bytes(&self) -> u64 {
-        self.page.mail_bytes.load(Relaxed).saturating_add(self.page.mail_debt_bytes.load(Relaxed))
+        self.mail_page
+            .mail_bytes
+            .load(Relaxed)
+            .saturating_add(self.mail_page.mail_debt_bytes.load(Relaxed))
     }
 
     /// The length of the packet's message from here on, if there is no room for that.
     pub fn mail_lacks(&self, packet: &Packet) -> Option<u64> {
         let len = packet.body.len() as u64 + u64::from(packet.head.offer?.fragment?.rest);
-        let room = self.page.mail_room();
-        let needed = self.page.mail_bytes.load(Relaxed).saturating_add(len);
+        let room = self.mail_page.mail_room();
+        let needed = self.mail_page.mail_bytes.load(Relaxed).saturating_add(len);
         (needed > room.saturating_add(room / 2)).then_some(len)
     }
 

@@ -42,6 +42,8 @@ struct World {
     program: Program,
     tracker: Option<Tracker>,
     page: &'static SharedPage,
+    /// Has the room for mail and its use, which all the worker's processes share. It is the first one's `page`.
+    mail_page: &'static SharedPage,
     slots: RwLock<BTreeMap<ThreadId, Arc<slot::Slot>>>,
     /// The length of `slots`, to be read without its lock.
     slot_count: AtomicU64,

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::*};
 use std::{io, mem, time::Duration};
-use tidewater_model::{PageSet, ThreadId};
+use tidewater_model::{FIXED_EXTENT, PageSet, ThreadId};
 use tidewater_protocol::thread_io::{Effects, Luggage, Note, ThreadIo, Waiting};
 use tidewater_protocol::wire::worker::{Command, Event, Packet, Purpose, Stop};
 
@@ -237,7 +237,9 @@ impl Seat {
         match command {
             Command::Prepare { extents, huge } => {
                 let mut backing = self.vacate(world);
-                let mapped = extents.into_iter().try_for_each(|extent| backing.add(extent));
+                let fixed = program.job.spec.has_fixed_programs().then_some(FIXED_EXTENT);
+                let mapped =
+                    extents.into_iter().chain(fixed).try_for_each(|extent| backing.add(extent));
                 backing.expect_huge_pages(&huge);
                 self.occupant = Occupant::Expected(backing);
                 fx.events.push(
@@ -310,6 +312,11 @@ impl Seat {
                     Occupant::Expected(backing) => (backing, PageSet::default()),
                     Occupant::Nobody => (empty, PageSet::default()),
                 };
+                // The node may end this process at the answer, and the count outlasts it.
+                world
+                    .mail_page
+                    .mail_bytes
+                    .fetch_sub(mem::take(&mut self.counted_mail_bytes), Relaxed);
                 world.reclaimer.add(id, backing, &pages);
                 world.uplink.ring_control();
             }

@@ -67,8 +67,13 @@ fn start() -> Result<Infallible> {
     send_handles(hatch, tracker.as_ref())?;
     cpu::install_gate_and_handlers(job_files::on_absent_page)?;
     let cache = sent.next().ok_or("it was sent no cache")?;
-    let cache =
-        FileCache::new(cache.into(), &greeting.job.spec.inputs, page, greeting.has_userfault)?;
+    let cache = FileCache::new(cache.into(), &greeting.job.spec, page, greeting.has_userfault)?;
+    let mail_page = match greeting.is_first {
+        true => page,
+        false => Box::leak(Box::new(SharedPage::map(
+            sent.next().ok_or("it was sent no page for mail")?,
+        )?)),
+    };
     let remote = sent.next().zip(sent.next()).map(|(slots, node)| {
         &*Box::leak(Box::new(RemoteFiles::new(greeting.remote_inputs, slots.into(), node.into())))
     });
@@ -85,6 +90,7 @@ fn start() -> Result<Infallible> {
         program: Program { job: greeting.job, files, page, templates: Default::default() },
         tracker,
         page,
+        mail_page,
         slots: Default::default(),
         slot_count: Default::default(),
         chute_buffer: Default::default(),

@@ -30,15 +30,16 @@ impl Space {
     pub(super) fn expect(&mut self, present: &PageSet, missing: &PageSet) -> io::Result<()> {
         let (regions, stack) = (|| self.layout.regions.within(0..u64::MAX), self.stack());
         let readable = regions().filter(|part| part.1.has_pages()).map(|(range, _)| range);
-        let all: PageSet = self.layout.extents.iter().map(|extent| extent.range()).collect();
+        let all: PageSet = self.layout.ranges().collect();
         let mapped = regions().map(|(range, _)| range).chain([stack.clone()]).collect();
         let image = self.layout.extents[0].base..self.image_base() + self.files.image.private_from;
         let reserved = self.layout.families.reserved.values().flat_map(|set| set.runs().to_vec());
+        let reserved = reserved.chain(self.layout.ranges().skip(self.layout.extents.len()));
         let free = self.layout.gaps.all().chain(reserved).collect::<PageSet>().difference(&mapped);
         let files = all.difference(&mapped).difference(&free.union(&PageSet::from_iter([image])));
         let zeros = readable.chain([stack]).collect::<PageSet>().union(&files).difference(present);
-        for extent in self.layout.extents.clone() {
-            self.backing.fault_on_absent(extent.range())?;
+        for range in self.layout.ranges() {
+            self.backing.fault_on_absent(range)?;
         }
         zeros.runs().iter().try_for_each(|run| self.backing.create_zeros(run.clone()))?;
         for run in missing.intersection(&all).runs() {
@@ -115,10 +116,9 @@ impl Space {
             return Ok(());
         }
         self.missing = Missing::default();
-        let (home, others) = self.layout.extents.split_first().expect("it had pages");
+        let home = self.layout.extents.first().expect("it had pages");
         let heap = self.image_base() + self.files.image.private_from..home.range().end;
-        let all =
-            [self.stack(), heap].into_iter().chain(others.iter().map(|extent| extent.range()));
+        let all = [self.stack(), heap].into_iter().chain(self.layout.ranges().skip(1));
         // Windows must stay registered with the cache's userfaultfd.
         let windows = self.windows().iter().map(|window| window.range.clone()).collect();
         let anonymous = all.collect::<PageSet>().difference(&windows);

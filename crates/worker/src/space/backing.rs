@@ -15,7 +15,7 @@ use crate::kernel::tracker::{Tracker, touched_parts};
 use huge::HugePages;
 use rustix::mm::{self, Advice, MapFlags, MprotectFlags, ProtFlags};
 use std::{fs::File, io, ops::Range, ptr};
-use tidewater_model::{EXTENT_SPACE, Extent, INLINE_SPACE, PAGE_BYTES};
+use tidewater_model::{EXTENT_SPACE, Extent, FIXED_EXTENT, INLINE_SPACE, PAGE_BYTES};
 
 pub struct Backing {
     tracker: Option<&'static Tracker>,
@@ -35,7 +35,7 @@ impl Backing {
         }
         let holds =
             |it: &Range<u64>| it.contains(&extent.base) && extent.len <= it.end - extent.base;
-        if ![EXTENT_SPACE, INLINE_SPACE].iter().any(holds) {
+        if extent != FIXED_EXTENT && ![EXTENT_SPACE, INLINE_SPACE].iter().any(holds) {
             return Err(io::Error::other(format!("{extent:x?} is not among threads' addresses")));
         }
         self.map_zeros(extent.range(), ProtFlags::empty())?;
@@ -43,9 +43,10 @@ impl Backing {
         Ok(())
     }
 
-    /// Unmaps every extent but those in `kept`.
+    /// Unmaps every extent but those in `kept`. The fixed extent stays while any other does.
     pub fn keep_only(&mut self, kept: &[Extent]) {
-        for extent in self.extents.extract_if(.., |extent| !kept.contains(extent)) {
+        let stays = |it: &Extent| kept.contains(it) || *it == FIXED_EXTENT && !kept.is_empty();
+        for extent in self.extents.extract_if(.., |extent| !stays(extent)) {
             self.huge.forget(extent.range());
             // SAFETY: `add` mapped it, and `Space` lends no bytes while this is borrowed mutably.
             let unmapped = unsafe { mm::munmap(extent.base as _, extent.len as usize) };
@@ -53,9 +54,24 @@ impl Backing {
         }
     }
 
+    /// Leaves just `used` of the fixed extent mapped. Either all of that extent is mapped now, or none of it.
+    pub fn trim_fixed(&mut self, used: Range<u64>) -> io::Result<()> {
+        let whole = FIXED_EXTENT.range();
+        if !used.is_empty() {
+            self.add(FIXED_EXTENT)?;
+            let unused = [whole.start..used.start, used.end..whole.end];
+            unused.into_iter().filter(|it| !it.is_empty()).try_for_each(|it| self.punch(it))?;
+        } else if self.extents.contains(&FIXED_EXTENT) {
+            self.punch(whole)?;
+            self.extents.retain(|&extent| extent != FIXED_EXTENT);
+        }
+        Ok(())
+    }
+
     /// Leaves `range` unmapped, so that touching it faults.
     pub fn punch(&mut self, range: Range<u64>) -> io::Result<()> {
         let (start, len) = self.own(&range);
+        self.huge.forget(range);
         // SAFETY: `own` checked the range.
         Ok(unsafe { mm::munmap(start, len) }?)
     }

@@ -10,7 +10,7 @@ use super::{Access, Block, Layout, Space};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::{io, num::NonZeroU64, ops::Range};
-use tidewater_model::PageSet;
+use tidewater_model::{FIXED_EXTENT, PageSet};
 
 /// The default is that of the thread's first program, which has the stack and the heap of its home.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -49,8 +49,10 @@ impl Family {
 }
 
 impl Snapshot {
+    /// Those that must be reserved for it. Fixed addresses are never among the gaps anyway.
     pub fn addresses(&self) -> impl Iterator<Item = Range<u64>> {
-        self.regions.iter().map(|(range, ..)| range.clone())
+        let all = self.regions.iter().map(|(range, ..)| range.clone());
+        all.filter(|range| !FIXED_EXTENT.range().contains(&range.start))
     }
 
     /// Each range that has contents, with its access and where those lie in the block.
@@ -91,6 +93,7 @@ impl Layout {
     pub fn is_free(&self, range: &Range<u64>) -> bool {
         self.unreserved(range.clone()).all(|part| self.gaps.contains(&part))
             && self.regions.within(range.clone()).next().is_none()
+            && (self.has_fixed_range() || !self.fixed.holds(range))
     }
 
     pub(super) fn take_addresses(&mut self, range: Range<u64>) {
@@ -103,6 +106,7 @@ impl Layout {
 
     fn unreserved(&self, range: Range<u64>) -> impl Iterator<Item = Range<u64>> + use<> {
         let (whole, parts) = match self.families.reserved.get(&self.families.current) {
+            _ if self.fixed.holds(&range) => (None, Vec::new()),
             None => (Some(range), Vec::new()),
             Some(reserved) => {
                 (None, PageSet::from_iter([range]).difference(reserved).runs().to_vec())
@@ -167,13 +171,30 @@ impl Space {
     /// As [`Self::copy_out`] and then [`Self::vacate`], but it copies nothing that it can move.
     pub fn move_out(&mut self, room: Range<u64>) -> io::Result<Snapshot> {
         let snapshot = self.empty_snapshot(room)?;
+        self.move_contents(&snapshot)?;
+        self.vacate().and(Ok(snapshot))
+    }
+
+    /// Moves all that the current family has in `part` to the free `room`, windows too.
+    pub(super) fn move_part_out(
+        &mut self,
+        part: Range<u64>,
+        room: Range<u64>,
+    ) -> io::Result<Snapshot> {
+        let mut snapshot = Snapshot { home_stack: 0..0, ..self.empty_snapshot(room)? };
+        snapshot.regions.retain(|(range, ..)| part.contains(&range.start));
+        self.move_contents(&snapshot)?;
+        self.unmap(part).and(Ok(snapshot))
+    }
+
+    fn move_contents(&mut self, snapshot: &Snapshot) -> io::Result<()> {
         for (range, access, place) in snapshot.contents() {
             if !access.is_plain() {
                 self.backing.protect(range.clone(), Access::PLAIN.protection)?;
             }
             self.backing.transfer(range, place)?;
         }
-        self.vacate().and(Ok(snapshot))
+        Ok(())
     }
 
     /// Frees the pages of the process in place. Its windows stay, since its family has the same ones.
@@ -185,13 +206,18 @@ impl Space {
 
     /// Puts a process where another of its family has been vacated.
     pub fn move_in(&mut self, snapshot: Snapshot) -> io::Result<()> {
+        self.move_part_in(0..u64::MAX, snapshot)
+    }
+
+    /// Makes `snapshot` all that the current family has in `part`.
+    pub(super) fn move_part_in(&mut self, part: Range<u64>, snapshot: Snapshot) -> io::Result<()> {
         let family = self.layout.families.current;
         let (kept, absent): (Vec<_>, Vec<_>) = (snapshot.regions.iter())
             .map(|(range, access, window)| {
                 (range.clone(), Access { window: *window, family, ..*access })
             })
             .partition(|(range, access)| self.layout.access(range.clone()) == Some(*access));
-        let mapped: PageSet = self.layout.own_regions(0..u64::MAX).map(|it| it.0).collect();
+        let mapped: PageSet = self.layout.own_regions(part).map(|it| it.0).collect();
         for run in mapped.difference(&kept.into_iter().map(|it| it.0).collect()).runs() {
             self.unmap(run.clone())?;
         }
@@ -201,7 +227,9 @@ impl Space {
         }
         for (range, access) in absent {
             match access.window {
-                Some(below) => self.map_window(range.clone(), range.start - below.get(), access)?,
+                Some(below) => {
+                    self.map_window(range.clone(), range.start.wrapping_sub(below.get()), access)?
+                }
                 None => self.map(range, access)?,
             }
         }

@@ -7,6 +7,7 @@ mod arrival;
 mod backing;
 mod bytes;
 mod families;
+mod fixed;
 mod gaps;
 mod promotion;
 mod regions;
@@ -16,6 +17,7 @@ mod windows;
 pub use backing::Backing;
 pub use bytes::BadAddress;
 pub use families::{Family, SavedFamilies, Snapshot};
+pub use fixed::FixedRange;
 pub use regions::Access;
 pub use windows::Window;
 
@@ -45,6 +47,8 @@ pub struct Layout {
     pub executable_stack: bool,
     #[serde(skip)]
     families: families::Families,
+    #[serde(skip)]
+    pub fixed: FixedRange,
 }
 
 /// Addresses that hold part of a file, a pipe or a snapshot. The thread has not mapped them, so it cannot unmap or
@@ -142,7 +146,8 @@ impl Space {
         }
         backing.keep_only(&layout.extents);
         layout.extents.iter().try_for_each(|&extent| backing.add(extent))?;
-        let all: PageSet = layout.extents.iter().map(|extent| extent.range()).collect();
+        backing.trim_fixed(layout.fixed.used.clone())?;
+        let all: PageSet = layout.ranges().collect();
         let filled = present.difference(missing);
         let stale = all.difference(&filled);
         stale.runs().iter().try_for_each(|run| backing.discard(run.clone()))?;
@@ -370,6 +375,12 @@ impl Layout {
 
     pub fn extents(&self) -> &[Extent] {
         &self.extents
+    }
+
+    /// All the thread's addresses, beginning with its home.
+    fn ranges(&self) -> impl Iterator<Item = Range<u64>> {
+        let fixed = Some(self.fixed.used.clone()).filter(|used| !used.is_empty());
+        self.extents.iter().map(|extent| extent.range()).chain(fixed)
     }
 
     /// Whether `range` is free, and reserved for nobody.

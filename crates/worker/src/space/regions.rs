@@ -15,7 +15,7 @@ pub struct Access {
     pub lasting: bool,
     /// It is a copy of a file that was mapped as shared, so a store to it would be lost.
     pub shares_file: bool,
-    /// It is a [window](super::windows) on the input that lies this far below it.
+    /// It is a [window](super::windows) on the input that lies this far below it, wrapping round.
     #[serde(skip)]
     pub window: Option<NonZeroU64>,
     /// Whose it is. That is set as it is mapped.

@@ -20,7 +20,7 @@ pub struct Window {
 
 impl Window {
     fn of((range, access): (Range<u64>, Access)) -> Option<Self> {
-        Some(Self { source: range.start - access.window?.get(), range })
+        Some(Self { source: range.start.wrapping_sub(access.window?.get()), range })
     }
 
     /// Where the byte at `address` lies among the job's inputs. `windows` must be in order.
@@ -43,8 +43,9 @@ impl Layout {
     /// Puts back what a record holds beside the layout.
     pub fn restore_windows(&mut self, windows: Vec<Window>) {
         for Window { range, source } in windows {
-            self.regions
-                .amend(range.start, |it| it.window = (range.start - source).try_into().ok());
+            self.regions.amend(range.start, |it| {
+                it.window = range.start.wrapping_sub(source).try_into().ok()
+            });
         }
     }
 }
@@ -57,7 +58,7 @@ impl Space {
 
     /// Shows the code from `source` on at `range`, in place of whatever is mapped there.
     pub fn map_window(&mut self, range: Range<u64>, source: u64, access: Access) -> io::Result<()> {
-        let window = (range.start - source).try_into().ok();
+        let window = range.start.wrapping_sub(source).try_into().ok();
         let access = Access { window, family: self.layout.families.current, ..access.for_window() };
         // A loader maps a whole library, and then each segment again.
         if range.is_empty() || self.layout.access(range.clone()) == Some(access) {

@@ -3,6 +3,7 @@
 
 use super::{Budget, Next, Program, State, Thread, linux, start::Start};
 use crate::cpu::Registers;
+use crate::program::OWN_PROCESS_BYTES;
 use crate::space::{Backing, Space};
 use std::{collections::BTreeSet, io};
 use tidewater_model::Extent;
@@ -19,6 +20,9 @@ impl Thread {
         let (job, image) = (&program.job, &program.files.image);
         let start = Start::of_job(job, io.me());
         let mut space = Space::new(&program.files, backing, home, start.stack_bytes())?;
+        if job.spec.has_fixed_programs() {
+            space.add_overhead(OWN_PROCESS_BYTES as i64);
+        }
 
         let base = space.image_base();
         let mut process = linux::Process::new(job, io.me(), base + image.end);

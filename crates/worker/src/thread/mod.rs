@@ -23,7 +23,7 @@ use crate::job_files::JobFiles;
 use crate::kernel::counter;
 use crate::record::{Reader, Writer};
 use crate::shared_page::SharedPage;
-use crate::space::{Backing, BadAddress, Layout, SavedFamilies, Space, Window};
+use crate::space::{Backing, BadAddress, FixedRange, Layout, SavedFamilies, Space, Window};
 use arrival::Stalls;
 use budget::Budget;
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,7 @@ pub struct Thread {
     counter: linux::Counter,
     modes: linux::Modes,
     system: Box<linux::System>,
+    evicted: linux::Evicted,
     /// Set once it has begun to deliver its files after a stop.
     undelivered: Option<Box<linux::Undelivered>>,
     /// The real path of the program that it last executed. `None` while it is in the job's static program.
@@ -75,7 +76,14 @@ pub struct Thread {
 ///
 /// New state goes at the end of this struct, and not into those inside it: see [`tidewater_model::stored`].
 #[derive(Serialize, Deserialize)]
-struct Trailer<S = State, L = Layout, I = ThreadIo, M = linux::Modes, Y = Box<linux::System>> {
+struct Trailer<
+    S = State,
+    L = Layout,
+    I = ThreadIo,
+    M = linux::Modes,
+    Y = Box<linux::System>,
+    E = linux::Evicted,
+> {
     state: S,
     layout: L,
     io: I,
@@ -95,6 +103,10 @@ struct Trailer<S = State, L = Layout, I = ThreadIo, M = linux::Modes, Y = Box<li
     tasks: Vec<linux::Task>,
     #[serde(default)]
     families: SavedFamilies,
+    #[serde(default)]
+    fixed: FixedRange,
+    #[serde(default)]
+    evicted: E,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -224,6 +236,7 @@ impl Thread {
         layout.restore_windows(trailer.windows);
         layout.restore_families(trailer.families);
         layout.executable_stack = trailer.executable_stack;
+        layout.fixed = trailer.fixed;
         io.attach(payloads).map_err(io::Error::other)?;
         if !layout.extents().iter().all(|extent| extents.contains(extent)) {
             return Err(io::Error::other("it uses addresses that are no longer its own"));
@@ -234,6 +247,7 @@ impl Thread {
             modes,
             executable,
             system,
+            evicted: trailer.evicted,
             ..Self::assemble(program, io, space, state, extents)
         };
         this.restore_tasks(trailer.tasks);
@@ -261,6 +275,7 @@ impl Thread {
             counter,
             modes,
             system: Box::default(),
+            evicted: Default::default(),
             undelivered: None,
             prelude: None,
             executable: None,
@@ -304,6 +319,8 @@ impl Thread {
                 system: &self.system,
                 tasks,
                 families: self.space.layout().save_families(),
+                fixed: self.space.layout().fixed.clone(),
+                evicted: &self.evicted,
             };
             let writer = Writer::new(charge_bytes, payloads.clone(), &trailer);
             io.attach(payloads).expect("they are its own");

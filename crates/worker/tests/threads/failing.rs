@@ -65,8 +65,9 @@ fn only_a_static_pie_is_accepted() {
         inspect(&std::fs::read(&program).unwrap())
     };
     assert!(built(&["-pie", "-fPIE"]).unwrap().is_dynamic);
-    assert_eq!(built(&["-no-pie"]), Err(BadProgram::NotPie));
-    assert_eq!(built(&["-static"]), Err(BadProgram::NotPie));
+    assert!(built(&["-no-pie"]).is_ok_and(|it| it.is_fixed && it.is_dynamic));
+    assert!(built(&["-static"]).is_ok_and(|it| it.is_fixed && it.birth_bytes < 512 << 10));
+    assert_eq!(built(&["-no-pie", "-Wl,-Ttext-segment=0x10000"]), Err(BadProgram::OutOfReach));
     assert!(matches!(built(&["-shared", "-fPIC"]), Err(BadProgram::Corrupt(_))));
     assert!(built(&["-static-pie", "-fPIE"]).unwrap().birth_bytes < 512 << 10);
     assert_eq!(inspect(b"#!/bin/sh\n"), Err(BadProgram::NotElf));

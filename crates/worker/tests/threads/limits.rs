@@ -20,7 +20,7 @@ fn turns(rig: &Rig, id: ThreadId) -> u64 {
     let address: u64 = seen.text().trim().parse().unwrap();
     let mut page = [0; PAGE_BYTES as usize];
     let pages: PageSet = std::iter::once(address..address + PAGE_BYTES).collect();
-    rig.worker(seen.place).memory().read(&pages, &mut page).unwrap();
+    rig.worker(seen.place).memory(None).read(&pages, &mut page).unwrap();
     u64::from_le_bytes(*page.first_chunk().unwrap())
 }
 

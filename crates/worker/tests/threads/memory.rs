@@ -92,7 +92,7 @@ async fn only_what_a_thread_wrote_is_copied_again() {
 async fn a_dead_workers_memory_is_an_error_and_never_empty() {
     let mut rig = Plan::new(c("behave"), &["spin"]).start();
     rig.until(|rig| !rig.first().stdout.is_empty()).await;
-    let (memory, extents) = (rig.worker(0).memory(), rig.first().extents.clone());
+    let (memory, extents) = (rig.worker(0).memory(None), rig.first().extents.clone());
     let present = memory.scan(&extents).unwrap().present;
     drop(rig);
     let deadline = Instant::now() + PATIENCE;

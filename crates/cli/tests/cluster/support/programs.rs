@@ -51,7 +51,7 @@ pub fn compile(source: &str, linkage: &str, program: &Path) {
         _ => "gcc",
     };
     let mut command = Command::new(compiler);
-    command.args(["-O2", "-fPIE", "-frounding-math", linkage, "-I"]);
+    command.args(["-O2", "-fPIE", "-frounding-math"]).args(linkage.split(' ')).arg("-I");
     command.arg(repository().join("crates/sdk/include"));
     command.arg(repository().join("tests/programs/native").join(source));
     let output = command.arg("-lm").arg("-o").arg(program).output();

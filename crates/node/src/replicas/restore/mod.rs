@@ -49,6 +49,8 @@ pub struct State {
     replays: replay::State,
     /// When the node's CPUs will have had time for the rebirths so far.
     rebirths_paid_at: Option<Instant>,
+    /// When the next thread that needs a process of its own may be born.
+    next_process_at: Option<Instant>,
 }
 
 impl State {
@@ -104,6 +106,13 @@ impl Footprint {
 /// Each holder's address. `None` for this node.
 type Addresses = BTreeMap<NodeId, Option<String>>;
 
+impl State {
+    /// The session stands still while it starts a process, so it then has as long again for its other work.
+    pub fn note_process_start(&mut self, began: Instant) {
+        self.next_process_at = Some(Instant::now() + began.elapsed());
+    }
+}
+
 impl Session {
     pub fn start(&mut self, key: ThreadKey) {
         if self.thread(key).entry().has_nothing_to_restore() {
@@ -123,6 +132,11 @@ impl Session {
         if entry.restored_from().is_empty() {
             if self.hosted(key.job).program_awaits_quota() {
                 return self.urge_heartbeat.notify_one();
+            }
+            if let Some(at) = self.restores.next_process_at.filter(|&at| at > Instant::now())
+                && self.hosted(key.job).job.spec.has_fixed_programs()
+            {
+                return self.stir_at(key, at);
             }
             let is_first_life = entry.epoch == Epoch::default().settled();
             if self.has_room(key, birth_bytes) && (is_first_life || self.may_be_reborn(key)) {

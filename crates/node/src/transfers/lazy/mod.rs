@@ -161,8 +161,8 @@ impl Session {
     /// Leaves `pages` of a thread that is about to land in the checkpoint. The worker must be told
     /// that they are missing.
     pub fn leave_unloaded(&mut self, key: ThreadKey, checkpoint: Arc<Checkpoint>, pages: PageSet) {
-        let Some(worker) = self.worker(key.job).filter(|_| !pages.is_empty()) else { return };
-        let (worker, session) = (worker.sender.clone(), self.handle.clone());
+        let Some(worker) = self.sender(key).filter(|_| !pages.is_empty()) else { return };
+        let (worker, session) = (worker.clone(), self.handle.clone());
         let (tenant, disk) = (self.hosted(key.job).job.tenant, self.node.disk.clone());
         let copy = &mut self.thread(key).copy;
         let tracker = Arc::downgrade(&copy.tracker);

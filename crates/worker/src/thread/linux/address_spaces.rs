@@ -21,7 +21,7 @@ pub struct AddressSpaces {
 #[derive(Default, Serialize, Deserialize)]
 pub struct AddressSpace {
     id: u64,
-    family: Family,
+    pub(super) family: Family,
     /// While it runs, this is in [`super::Process`].
     heap: Range<u64>,
     /// `None` if it has the stack and the heap of the thread's home.
@@ -91,22 +91,16 @@ impl Thread {
     }
 
     pub(super) fn put_memory_in_place(&mut self, fx: &mut Effects) -> Outcome<()> {
+        if self.is_evicted() {
+            self.return_to_fixed_range(fx)?;
+        }
         let spaces = &self.system.address_spaces;
         let Some(snapshot) = &spaces.running.snapshot else { return Ok(()) };
         self.require(0, u64::MAX)?;
         let in_place = spaces.relatives().find(|it| it.snapshot.is_none()).map(|it| it.id);
         if let Some(id) = in_place {
-            let afforded = self.afford(self.space.exchange_bytes(snapshot), fx);
-            let room = match afforded.and_then(|()| self.find_room(self.space.snapshot_bytes(), fx))
-            {
-                Err(Stop::Errno(_)) => {
-                    let reason = "out of memory while its processes took turns".into();
-                    return Err(Stop::Exit(killed(libc::SIGKILL, reason)));
-                }
-                room => room?,
-            };
-            // Moving a page takes about as long as a call, and the turn should be worth that.
-            self.task().free_calls = (room.end - room.start) / PAGE_BYTES;
+            let extra_bytes = self.space.exchange_bytes(snapshot);
+            let room = self.room_for_exchange(extra_bytes, self.space.snapshot_bytes(), fx)?;
             let snapshot = Some(self.space.move_out(room)?);
             self.system.address_spaces.others.entry(id).and_modify(|it| it.snapshot = snapshot);
         }
@@ -117,8 +111,28 @@ impl Thread {
         Ok(())
     }
 
+    /// Finds room for the memory that must make way for the running process's, or else ends the thread.
+    pub(super) fn room_for_exchange(
+        &mut self,
+        extra_bytes: u64,
+        room_bytes: u64,
+        fx: &mut Effects,
+    ) -> Outcome<Range<u64>> {
+        let room = match self.afford(extra_bytes, fx).and_then(|()| self.find_room(room_bytes, fx))
+        {
+            Err(Stop::Errno(_)) => {
+                let reason = "out of memory while its processes took turns".into();
+                return Err(Stop::Exit(killed(libc::SIGKILL, reason)));
+            }
+            room => room?,
+        };
+        // Moving a page takes about as long as a call, and the turn should be worth that.
+        self.task().free_calls = room_bytes / PAGE_BYTES;
+        Ok(room)
+    }
+
     pub(super) fn is_memory_in_place(&self) -> bool {
-        self.system.address_spaces.running.snapshot.is_none()
+        self.system.address_spaces.running.snapshot.is_none() && !self.is_evicted()
     }
 
     pub(super) fn shares_address_space(&self) -> bool {
@@ -142,6 +156,7 @@ impl Thread {
         if self.system.address_spaces.relatives().next().is_none() {
             self.space.unmap(0..u64::MAX)?;
             self.space.reserve(Default::default());
+            self.space.leave_fixed();
         }
         Ok(mem::take(&mut self.system.address_spaces.running.shared))
     }

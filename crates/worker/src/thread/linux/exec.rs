@@ -7,6 +7,7 @@
 //! │ guard │ room to grow ◀── stack │ program │ loader │ brk ──▶ room to grow │
 //! ```
 //!
+//! A program that is linked at [fixed addresses](super::fixed_programs) goes there instead, and what it evicts gets its room.
 //! Files, mail and the log are the thread's, and stay.
 //!
 //! Invariant: the old program is untouched until nothing can fail or block.
@@ -17,7 +18,7 @@ use super::shared_mappings::SharedMapping;
 use super::{fail, tree::Node};
 use crate::cpu::Registers;
 use crate::program::{BadProgram, HEAD_BYTES, Image, STACK_GAP_BYTES, Segment};
-use crate::space::Access;
+use crate::space::{Access, FixedRange};
 use crate::thread::{Next, Outcome, Stop, Thread, start::Start};
 use std::io;
 use tidewater_model::image::{MOST_NESTED_SCRIPTS, SHEBANG_BYTES, shebang};
@@ -112,10 +113,15 @@ impl Thread {
         let program = self.check_executable(real, node)?;
         let loader = self.find_loader(&program, fx)?;
 
-        let both = || loader.iter().chain([&program]);
+        let fixed = program.image.fixed_base.map(|base| base..base + program.image.end);
+        let (eviction_bytes, program_room_bytes) = match fixed {
+            Some(_) => (FixedRange::EVICTION_BYTES, self.space.fixed_eviction_bytes()),
+            None => (0, program.room_bytes()),
+        };
+        let both = loader.iter().chain([&program]);
         let needs = Needs {
-            private_bytes: both().map(Executable::private_bytes).sum(),
-            room_bytes: both().map(Executable::room_bytes).sum(),
+            private_bytes: eviction_bytes + both.map(Executable::private_bytes).sum::<u64>(),
+            room_bytes: program_room_bytes + loader.as_ref().map_or(0, Executable::room_bytes),
             stack_bytes: start.stack_bytes(),
             executable_stack: program.image.executable_stack,
         };
@@ -123,10 +129,13 @@ impl Thread {
             true => self.clear_home(needs, fx)?,
             false => self.take_fresh_addresses(needs, fx)?,
         };
+        if let Some(needed) = fixed {
+            self.take_fixed_range(needed, room_start)?;
+        }
         let base = self.load(&program, room_start)?;
         let (mut entry, mut loader_base) = (base + program.image.entry, 0);
         if let Some(loader) = &loader {
-            loader_base = self.load(loader, room_start + program.room_bytes())?;
+            loader_base = self.load(loader, room_start + program_room_bytes)?;
             entry = loader_base + loader.image.entry;
         }
         self.free_unmapped_files(unmapped, fx)?;
@@ -230,6 +239,17 @@ impl Thread {
         let mut parse = |len| Image::parse_head(&self.copy_of(&node, 0..len), file_bytes);
         // The headers are nearly always in the first page.
         match parse(PAGE_BYTES).or_else(|_| parse(HEAD_BYTES as u64)) {
+            Ok(Image { fixed_base: Some(_), .. })
+                if !self.program.job.spec.has_fixed_programs() =>
+            {
+                self.notice("execve", || {
+                    format!(
+                        "it cannot execute {path}, which is linked at a fixed address; name it, or \
+                     any such program, with --with"
+                    )
+                });
+                fail(libc::ENOEXEC)
+            }
             Ok(image) => {
                 let shared_at = self.shared_code(&node).map(|pages| pages.start);
                 Ok(Executable { path, node, image, shared_at })
@@ -253,12 +273,15 @@ impl Thread {
         let path = std::ffi::CStr::from_bytes_until_nul(&bytes).ok().map(|path| path.to_str());
         let Some(Ok(path)) = path else { return fail(libc::ENOEXEC) };
         let (real, node) = self.find_executable(path, fx)?;
-        self.check_executable(real, node).map(Some).or(fail(libc::ELIBBAD))
+        match self.check_executable(real, node) {
+            Ok(loader) if loader.image.fixed_base.is_none() => Ok(Some(loader)),
+            _ => fail(libc::ELIBBAD),
+        }
     }
 
     /// Maps the segments at the free addresses from `room_start` on, and returns the image's base.
     fn load(&mut self, file: &Executable, room_start: u64) -> Outcome {
-        let base = room_start.next_multiple_of(file.image.align);
+        let base = file.image.fixed_base.unwrap_or(room_start.next_multiple_of(file.image.align));
         for segment in &file.image.segments {
             let pages = base + segment.pages().start..base + segment.pages().end;
             let access = Access::new(segment.protection());

@@ -17,6 +17,7 @@ mod exits;
 mod fibres;
 mod file_times;
 mod files;
+mod fixed_programs;
 mod folders;
 mod fork;
 mod handlers;
@@ -52,6 +53,7 @@ mod waiting;
 
 pub use counter::Counter;
 pub(super) use delivery::Undelivered;
+pub use fixed_programs::Evicted;
 pub use modes::Modes;
 pub use spinning::SpinDetector;
 pub use waiting::Task;

@@ -88,6 +88,7 @@ impl Plan {
         let (program, inputs) = (file(&self.program), Vec::from_iter(self.inputs.iter().map(file)));
         let workers = [0, 1].map(|place| {
             let setup = Setup {
+                owner: None,
                 remote: None,
                 exe: env!("CARGO_BIN_EXE_tidewater-worker").into(),
                 job: &self.job,
@@ -387,7 +388,7 @@ impl Rig {
     /// Copies what a scan says has changed, or everything if this is the first, and returns the set.
     pub fn update(&self, id: ThreadId, pages: &mut Pages) -> PageSet {
         let seen = &self.threads[&id];
-        let memory = self.worker(seen.place).memory();
+        let memory = self.worker(seen.place).memory(None);
         let scan = memory.scan(if seen.exit.is_some() { &[] } else { &seen.extents }).unwrap();
         let changed = if pages.contents.is_empty() { scan.present.clone() } else { scan.written };
         let mut bytes = vec![0; changed.bytes() as usize];
@@ -402,7 +403,7 @@ impl Rig {
     fn fill(&self, place: usize, set: &PageSet, pages: &Pages) {
         let contents: Vec<_> =
             addresses(set).map(|address| &pages.contents[&address][..]).collect();
-        self.worker(place).memory().fill(set, &contents.concat(), &PageSet::default()).unwrap();
+        self.worker(place).memory(None).fill(set, &contents.concat(), &PageSet::default()).unwrap();
     }
 
     pub async fn prepare(&mut self, id: ThreadId, place: usize) {
