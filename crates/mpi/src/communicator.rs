@@ -5,7 +5,8 @@
 
 use crate::buffer::Buffer;
 use crate::constants::{
-    MPI_ANY_SOURCE, MPI_ANY_TAG, MPI_GROUP_EMPTY, MPI_PROC_NULL, MPI_UNDEFINED,
+    MPI_ANY_SOURCE, MPI_ANY_TAG, MPI_ERRORS_ARE_FATAL, MPI_GROUP_EMPTY, MPI_PROC_NULL,
+    MPI_UNDEFINED,
 };
 use crate::engine::{ENGINE, Mode, Peer, Transfer};
 use crate::grid::Grid;
@@ -13,7 +14,8 @@ use crate::placement::Surveys;
 use crate::process::fatal;
 use crate::table::{Global, Table};
 use crate::wire::{self, Envelope};
-use alloc::{rc::Rc, vec, vec::Vec};
+use alloc::{rc::Rc, string::String, vec, vec::Vec};
+use core::cell::{Cell, RefCell};
 
 pub static COMMUNICATORS: Global<Table<Rc<Communicator>>> =
     Global::new(Table::new("communicator (or MPI_Init was not called)", 1));
@@ -88,25 +90,39 @@ pub struct Communicator {
     pub rank: usize,
     pub grid: Option<Grid>,
     pub surveys: Surveys,
+    pub name: RefCell<String>,
+    /// The program may read it back, but errors stay fatal.
+    pub error_handler: Cell<i32>,
 }
 
 impl Communicator {
     /// Makes `MPI_COMM_WORLD` and `MPI_COMM_SELF`.
     pub fn start() {
         let (me, everyone) = (wire::me(), Group::First(wire::size() as usize));
-        Self::new(0, everyone, me as usize).register();
-        Self::new(2, Group::Listed([me].into()), 0).register();
+        Self { name: RefCell::new("MPI_COMM_WORLD".into()), ..Self::new(0, everyone, me as usize) }
+            .register();
+        Self {
+            name: RefCell::new("MPI_COMM_SELF".into()),
+            ..Self::new(2, Group::Listed([me].into()), 0)
+        }
+        .register();
     }
 
     fn new(context: u64, group: Group, rank: usize) -> Self {
-        Self { context, group, rank, grid: None, surveys: Surveys::default() }
+        let ((grid, surveys, name), error_handler) =
+            (Default::default(), MPI_ERRORS_ARE_FATAL.into());
+        Self { context, group, rank, grid, surveys, name, error_handler }
     }
 
     /// Some of its ranks, if this is one of them, for steps of its own collectives.
     pub fn among(&self, ranks: &[usize]) -> Option<Self> {
         let rank = ranks.iter().position(|&rank| rank == self.rank)?;
         let members = ranks.iter().map(|&rank| self.group.member(rank));
-        Some(Self::new(self.context, Group::Listed(members.collect()), rank))
+        let error_handler = self.error_handler.clone();
+        Some(Self {
+            error_handler,
+            ..Self::new(self.context, Group::Listed(members.collect()), rank)
+        })
     }
 
     pub fn get(handle: i32) -> Rc<Self> {
@@ -122,7 +138,10 @@ impl Communicator {
         let context = self.highest(NEXT_CONTEXT.with(|next| *next));
         NEXT_CONTEXT.with(|next| *next = context + 2);
         let rank = usize::try_from(group.rank_of(wire::me()));
-        rank.map_or(0, |rank| Self { grid, ..Self::new(context, group, rank) }.register())
+        let error_handler = self.error_handler.clone();
+        rank.map_or(0, |rank| {
+            Self { grid, error_handler, ..Self::new(context, group, rank) }.register()
+        })
     }
 
     /// Collective.

@@ -22,6 +22,8 @@ pub struct Datatype {
     pub extent: isize,
     /// The predefined type that it is made of, if there is just one.
     pub element: Option<i32>,
+    /// Otherwise how many of which types it has, in the order of sending.
+    parts: Vec<(usize, Rc<Datatype>)>,
     alignment: usize,
     /// The bounds were set by the program, and outrank those of other parts.
     resized: bool,
@@ -38,7 +40,11 @@ impl Datatype {
             return DERIVED.with(|derived| derived.get(handle).clone());
         };
         let make = || {
-            let (runs, element) = ([(0, size)].into(), Some(handle));
+            let runs = match handle {
+                MPI_SHORT_INT => [(0, 2), (4, 4)].into(),
+                _ => [(0, size)].into(),
+            };
+            let element = Some(handle);
             Rc::new(Self { runs, size, extent, alignment, element, ..Self::default() })
         };
         PREDEFINED.with(|made| made[handle as usize].get_or_insert_with(make).clone())
@@ -65,6 +71,13 @@ impl Datatype {
                 let (low, high) = (first + last.min(0), first + last.max(0) + part.extent);
                 bounds = Some(bounds.map_or((low, high), |(l, h)| (l.min(low), h.max(high))));
             }
+            match whole.parts.last_mut() {
+                Some((before, last)) if Rc::ptr_eq(last, &part) => *before += count,
+                _ => whole.parts.push((count, part)),
+            }
+        }
+        if whole.element.is_some() {
+            whole.parts = Vec::new();
         }
         let (low, high) = bounds.unwrap_or_default();
         (whole.lower, whole.extent) = (low, high - low);
@@ -81,6 +94,28 @@ impl Datatype {
 
     pub fn resized(self, lower: isize, extent: isize) -> Self {
         Self { lower, extent, resized: true, ..self }
+    }
+
+    /// How many basic values a message of `bytes` has, unless it ends inside one.
+    pub fn values_in(&self, bytes: usize) -> Option<usize> {
+        let Some(mut rest) = bytes.checked_rem(self.size) else { return Some(0) };
+        if let Some(element) = self.element {
+            let size = Self::get(element).size;
+            let (each, first_bytes) = match element {
+                MPI_2DOUBLE_PRECISION => (2, 8),
+                MPI_FLOAT_INT..=MPI_LONG_DOUBLE_INT => (2, size - 4),
+                _ => (1, size),
+            };
+            return Some(
+                bytes / size * each + [0, first_bytes].iter().position(|&it| it == bytes % size)?,
+            );
+        }
+        let in_part = |(count, part): &(usize, Rc<Self>)| {
+            let (all_bytes, last_bytes) = (count * part.size, rest.min(count * part.size));
+            rest -= last_bytes;
+            Some(bytes / self.size * part.values_in(all_bytes)? + part.values_in(last_bytes)?)
+        };
+        self.parts.iter().map(in_part).sum()
     }
 
     /// Whether `count` elements are one run.
@@ -125,6 +160,8 @@ fn predefined(handle: i32) -> Option<(usize, isize, usize)> {
         MPI_C_FLOAT_COMPLEX..=MPI_COMPLEX8 | MPI_FLOAT_INT | MPI_2INT..=MPI_2REAL => (8, 8, 4),
         MPI_C_DOUBLE_COMPLEX..=MPI_COMPLEX16 | MPI_2DOUBLE_PRECISION => (16, 16, 8),
         MPI_DOUBLE_INT | MPI_LONG_INT => (12, 16, 8),
+        MPI_SHORT_INT => (6, 8, 4),
+        MPI_LONG_DOUBLE_INT => (20, 32, 16),
         _ => return None,
     })
 }

@@ -4,7 +4,7 @@ use crate::buffer::Buffer;
 use crate::constants::*;
 use crate::process::fatal;
 use crate::table::{Global, Table};
-use core::ffi::c_void;
+use core::{cmp::Ordering, ffi::c_void};
 
 /// `MPI_User_function`. Fortran's has the same form, since a datatype is an `int`.
 pub type UserFunction = unsafe extern "C" fn(*mut c_void, *mut c_void, *mut i32, *mut i32);
@@ -84,8 +84,11 @@ impl Operation {
         }
         macro_rules! located {
             ($value:ty, $index:ty) => {
+                located!(left, right, $value, $index)
+            };
+            ($left:ident, $right:ident, $value:ty, $index:ty) => {
                 match self.handle {
-                    MPI_MAXLOC | MPI_MINLOC => each!(left, right, Located<$value, $index>, |a, b| {
+                    MPI_MAXLOC | MPI_MINLOC => each!($left, $right, Located<$value, $index>, |a, b| {
                         a.better(b, self.handle == MPI_MAXLOC)
                     }),
                     _ => self.undefined(),
@@ -114,6 +117,14 @@ impl Operation {
             MPI_2INT | MPI_2INTEGER => located!(i32, i32),
             MPI_2REAL => located!(f32, f32),
             MPI_2DOUBLE_PRECISION => located!(f64, f64),
+            MPI_LONG_DOUBLE_INT => located!(LongDouble, i32),
+            // It has a gap, so its runs are not whole pairs until it is packed.
+            MPI_SHORT_INT => {
+                let packed = [left, right].map(Buffer::packed_copy);
+                let [first, second] = &packed;
+                located!(first, second, i16, i32);
+                right.copy_from(second);
+            }
             _ => self.undefined(),
         }
     }
@@ -149,6 +160,22 @@ unsafe fn combine<T>(left: &Buffer, right: &Buffer, with: impl Fn(T, T) -> T) {
             }
         }
     });
+}
+
+#[derive(Clone, Copy)]
+struct LongDouble([u8; 16]);
+
+impl PartialOrd for LongDouble {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        let passes = |a: &Self, b: &Self| extended(MPI_MAX, a.0, b.0) != b.0;
+        Some(passes(self, other).cmp(&passes(other, self)))
+    }
+}
+
+impl PartialEq for LongDouble {
+    fn eq(&self, other: &Self) -> bool {
+        self.partial_cmp(other) == Some(Ordering::Equal)
+    }
 }
 
 /// Arithmetic on `long double`, for which Rust has no type.

@@ -13,6 +13,7 @@ unsafe extern "C" {
     fn write(descriptor: c_int, bytes: *const u8, len: usize) -> isize;
     fn clock_gettime(clock: c_int, time: *mut [i64; 2]) -> c_int;
     safe fn mallopt(parameter: c_int, value: c_int) -> c_int;
+    pub safe fn pthread_self() -> usize;
     pub safe fn malloc(len: usize) -> *mut c_void;
     pub fn free(block: *mut c_void);
 }

@@ -12,7 +12,7 @@ extern "C" {
 #endif
 
 typedef int MPI_Comm, MPI_Datatype, MPI_Errhandler, MPI_Group, MPI_Info, MPI_Op, MPI_Request;
-typedef int MPI_Fint;
+typedef int MPI_Fint, MPI_Range_[3];
 typedef ptrdiff_t MPI_Aint;
 typedef long long MPI_Count, MPI_Offset;
 typedef void MPI_User_function(void *, void *, int *, MPI_Datatype *);
@@ -30,7 +30,9 @@ typedef struct MPI_Status {
 @DEFINITIONS@
 int MPI_Ssend(const void *, int, MPI_Datatype, int, int, MPI_Comm);
 int MPI_Issend(const void *, int, MPI_Datatype, int, int, MPI_Comm, MPI_Request *);
+int MPI_Ssend_init(const void *, int, MPI_Datatype, int, int, MPI_Comm, MPI_Request *);
 int MPI_Cancel(MPI_Request *);
+int MPI_Pcontrol(int, ...);
 double MPI_Wtime(void);
 double MPI_Wtick(void);
 

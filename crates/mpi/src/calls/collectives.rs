@@ -12,13 +12,15 @@ type MPI_User_function = void;
 enum Blocks {
     Even(*const void, int, MPI_Datatype),
     Placed(*const void, *const int, *const int, MPI_Datatype),
+    /// Each has a type of its own, and is placed by bytes.
+    Typed(*const void, *const int, *const int, *const MPI_Datatype),
 }
 
-use Blocks::{Even, Placed};
+use Blocks::{Even, Placed, Typed};
 
 impl Blocks {
     fn is_in_place(self) -> bool {
-        matches!(self, Even(buf, ..) | Placed(buf, ..) if buf == IN_PLACE)
+        matches!(self, Even(buf, ..) | Placed(buf, ..) | Typed(buf, ..) if buf == IN_PLACE)
     }
 
     unsafe fn of(self, comm: &Communicator) -> Vec<Buffer> {
@@ -28,6 +30,10 @@ impl Blocks {
             }
             Placed(buf, counts, displs, datatype) => Buffer::new(buf, 0, datatype)
                 .part(*displs.add(rank) as isize, length(*counts.add(rank))),
+            Typed(buf, counts, displs, types) => {
+                let start = buf.wrapping_byte_offset(*displs.add(rank) as isize);
+                Buffer::new(start, *counts.add(rank), *types.add(rank))
+            }
         };
         (0..comm.size()).map(block).collect()
     }
@@ -180,6 +186,22 @@ calls! {
     ) {
         let from = Placed(sendbuf, sendcounts, sdispls, sendtype);
         all_to_all(from, Placed(recvbuf, recvcounts, rdispls, recvtype), comm);
+    }
+
+    fn MPI_Alltoallw as mpi_alltoallw_(
+        sendbuf: *const void, sendcounts: *const int, sdispls: *const int,
+        sendtypes: *const MPI_Datatype, recvbuf: *mut void, recvcounts: *const int,
+        rdispls: *const int, recvtypes: *const MPI_Datatype, comm: MPI_Comm,
+    ) {
+        let from = Typed(sendbuf, sendcounts, sdispls, sendtypes);
+        all_to_all(from, Typed(recvbuf, recvcounts, rdispls, recvtypes), comm);
+    }
+
+    fn MPI_Reduce_local as mpi_reduce_local_(
+        inbuf: *const void, inoutbuf: *mut void, count: int, datatype: MPI_Datatype, op: MPI_Op,
+    ) {
+        let (left, right) = operands(inbuf, inoutbuf, count, datatype);
+        Operation::new(op, datatype).apply(&left, &right);
     }
 
     fn MPI_Reduce as mpi_reduce_(

@@ -2,10 +2,34 @@
 
 use super::*;
 use crate::communicator::{COMMUNICATORS, GROUPS, Group};
+use alloc::{collections::BTreeSet, string::String};
 
 fn listed(members: impl Iterator<Item = u32>) -> MPI_Group {
     Group::Listed(members.collect()).register()
 }
+
+fn compare(first: &Group, second: &Group) -> int {
+    match () {
+        () if first.members().eq(second.members()) => MPI_IDENT,
+        () if BTreeSet::from_iter(first.members()) == second.members().collect() => MPI_SIMILAR,
+        () => MPI_UNEQUAL,
+    }
+}
+
+/// The members of `first` that are in `second`, or those that are not.
+fn sift(first: MPI_Group, second: MPI_Group, are_in: bool) -> Vec<u32> {
+    let second = BTreeSet::from_iter(Group::get(second).members());
+    Group::get(first).members().filter(|it| second.contains(it) == are_in).collect()
+}
+
+pub fn set_name(comm: MPI_Comm, name: &[u8]) {
+    let name = String::from_utf8_lossy(name.trim_ascii_end());
+    let len = name.floor_char_boundary(MPI_MAX_OBJECT_NAME as usize - 1);
+    Communicator::get(comm).name.replace(name[..len].into());
+}
+
+/// The first rank, the last and the stride.
+type MPI_Range_ = [int; 3];
 
 calls! {
     fn MPI_Comm_rank as mpi_comm_rank_(comm: MPI_Comm, rank: *mut int) {
@@ -45,17 +69,27 @@ calls! {
     }
 
     fn MPI_Comm_compare as mpi_comm_compare_(first: MPI_Comm, second: MPI_Comm, result: *mut int) {
-        let [mut a, mut b] =
-            [first, second].map(|comm| Vec::from_iter(Communicator::get(comm).group.members()));
-        let in_order = a == b;
-        a.sort_unstable();
-        b.sort_unstable();
-        put(result, match () {
-            () if first == second => MPI_IDENT,
-            () if in_order => MPI_CONGRUENT,
-            () if a == b => MPI_SIMILAR,
-            () => MPI_UNEQUAL,
+        put(result, match compare(&Communicator::get(first).group, &Communicator::get(second).group) {
+            MPI_IDENT if first != second => MPI_CONGRUENT,
+            other => other,
         });
+    }
+
+    /// Calls never overlap, so the tag has none to tell apart.
+    fn MPI_Comm_create_group as mpi_comm_create_group_(
+        comm: MPI_Comm, group: MPI_Group, _tag: int, newcomm: *mut MPI_Comm,
+    ) {
+        let (comm, group) = (Communicator::get(comm), Group::get(group));
+        let ranks = Vec::from_iter(group.members().map(|it| comm.group.index(comm.group.rank_of(it))));
+        put(newcomm, comm.among(&ranks).map_or(MPI_COMM_NULL, |part| part.create(group, None)));
+    }
+
+    fn MPI_Comm_set_name(comm: MPI_Comm, name: *const char) {
+        set_name(comm, core::ffi::CStr::from_ptr(name.cast()).to_bytes());
+    }
+
+    fn MPI_Comm_get_name(comm: MPI_Comm, name: *mut char, len: *mut int) {
+        environment::put_string(&Communicator::get(comm).name.borrow(), name, len);
     }
 
     fn MPI_Comm_test_inter as mpi_comm_test_inter_(_comm: MPI_Comm, flag: *mut int) {
@@ -66,6 +100,8 @@ calls! {
         let value: Option<&'static int> = match key {
             MPI_TAG_UB => Some(&int::MAX),
             MPI_WTIME_IS_GLOBAL => Some(&0),
+            MPI_HOST => Some(&MPI_PROC_NULL),
+            MPI_IO => Some(&MPI_ANY_SOURCE),
             _ => None,
         };
         put(flag, value.map(|value| put(pointer.cast(), value)).is_some().into());
@@ -88,6 +124,39 @@ calls! {
     ) {
         let (group, ranks) = (Group::get(group), array(ranks, length(count)));
         put(newgroup, listed(ranks.iter().map(|&rank| group.member(group.index(rank)))));
+    }
+
+    fn MPI_Group_range_incl as mpi_group_range_incl_(
+        group: MPI_Group, count: int, ranges: *mut MPI_Range_, newgroup: *mut MPI_Group,
+    ) {
+        let group = Group::get(group);
+        let ranks = array(ranges, length(count)).iter().flat_map(|&[first, last, stride]| {
+            let steps = (last - first).checked_div(stride).unwrap_or_else(|| fatal!("a stride is 0"));
+            (0..=steps).map(move |step| first + step * stride)
+        });
+        put(newgroup, listed(ranks.map(|rank| group.member(group.index(rank)))));
+    }
+
+    fn MPI_Group_union as mpi_group_union_(
+        first: MPI_Group, second: MPI_Group, newgroup: *mut MPI_Group,
+    ) {
+        put(newgroup, listed(Group::get(first).members().chain(sift(second, first, false))));
+    }
+
+    fn MPI_Group_intersection as mpi_group_intersection_(
+        first: MPI_Group, second: MPI_Group, newgroup: *mut MPI_Group,
+    ) {
+        put(newgroup, listed(sift(first, second, true).into_iter()));
+    }
+
+    fn MPI_Group_difference as mpi_group_difference_(
+        first: MPI_Group, second: MPI_Group, newgroup: *mut MPI_Group,
+    ) {
+        put(newgroup, listed(sift(first, second, false).into_iter()));
+    }
+
+    fn MPI_Group_compare as mpi_group_compare_(first: MPI_Group, second: MPI_Group, result: *mut int) {
+        put(result, compare(&Group::get(first), &Group::get(second)));
     }
 
     fn MPI_Group_excl as mpi_group_excl_(

@@ -116,6 +116,17 @@ calls! {
         put(outcount, some(array_mut(requests, length(count)), indices, statuses, false));
     }
 
+    fn MPI_Request_get_status as mpi_request_get_status_(
+        request: MPI_Request, flag: *mut int, status: *mut MPI_Status,
+    ) {
+        put(flag, ENGINE.with(|engine| engine.settle_any(&[request], false)).into());
+        match ENGINE.with(|engine| engine.phase(request)) {
+            Phase::Idle => put(status, Status::EMPTY),
+            Phase::Complete(found) => put_status(status, 0, found),
+            Phase::Pending => {}
+        }
+    }
+
     fn MPI_Request_free as mpi_request_free_(request: *mut MPI_Request) {
         ENGINE.with(|engine| engine.free(request.replace(MPI_REQUEST_NULL)));
     }

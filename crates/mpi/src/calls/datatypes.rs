@@ -151,10 +151,8 @@ calls! {
     fn MPI_Get_elements as mpi_get_elements_(
         status: *const MPI_Status, datatype: MPI_Datatype, count: *mut int,
     ) {
-        let element = Datatype::get(datatype).element;
-        let element = element.unwrap_or_else(|| fatal!("it is not supported for mixed datatypes"));
-        let is_pair = (MPI_FLOAT_INT..=MPI_2DOUBLE_PRECISION).contains(&element);
-        put(count, whole(*status, Datatype::get(element).size / if is_pair { 2 } else { 1 }));
+        let values = Datatype::get(datatype).values_in((*status).len);
+        put(count, values.map_or(MPI_UNDEFINED, int_or_undefined));
     }
 
     fn MPI_Pack_size as mpi_pack_size_(

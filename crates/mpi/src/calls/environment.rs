@@ -15,6 +15,7 @@ enum Stage {
 
 static STAGE: Global<Stage> = Global::new(Stage::Before);
 static THREAD_LEVEL: Global<int> = Global::new(MPI_THREAD_SINGLE);
+static MAIN_THREAD: Global<usize> = Global::new(0);
 
 /// A rank has no lasting machine, and shares memory with no other, so each is its own processor.
 pub fn processor_name() -> String {
@@ -25,7 +26,7 @@ pub fn error_string(code: int) -> String {
     if code == MPI_SUCCESS { "no error".into() } else { format!("MPI error {code}") }
 }
 
-unsafe fn put_string(text: &str, into: *mut char, len: *mut int) {
+pub unsafe fn put_string(text: &str, into: *mut char, len: *mut int) {
     into.copy_from(text.as_ptr(), text.len());
     into.add(text.len()).write(0);
     put(len, text.len() as int);
@@ -37,6 +38,7 @@ calls! {
             fatal!("it may be called only once");
         }
         crate::process::keep_freed_memory();
+        MAIN_THREAD.with(|main| *main = process::pthread_self());
         Communicator::start();
     }
 
@@ -50,6 +52,10 @@ calls! {
 
     fn MPI_Query_thread as mpi_query_thread_(provided: *mut int) {
         put(provided, THREAD_LEVEL.with(|level| *level));
+    }
+
+    fn MPI_Is_thread_main as mpi_is_thread_main_(flag: *mut int) {
+        put(flag, MAIN_THREAD.with(|main| *main == process::pthread_self()).into());
     }
 
     fn MPI_Initialized as mpi_initialized_(flag: *mut int) {
@@ -93,8 +99,18 @@ calls! {
     }
 
     /// Errors stay fatal, so a call that returns has succeeded.
-    fn MPI_Comm_set_errhandler as mpi_comm_set_errhandler_(comm: MPI_Comm, _with: MPI_Errhandler) {
-        Communicator::get(comm);
+    fn MPI_Comm_set_errhandler as mpi_comm_set_errhandler_(comm: MPI_Comm, with: MPI_Errhandler) {
+        Communicator::get(comm).error_handler.set(with);
+    }
+
+    fn MPI_Comm_get_errhandler as mpi_comm_get_errhandler_(
+        comm: MPI_Comm, handler: *mut MPI_Errhandler,
+    ) {
+        put(handler, Communicator::get(comm).error_handler.get());
+    }
+
+    fn MPI_Errhandler_free as mpi_errhandler_free_(handler: *mut MPI_Errhandler) {
+        put(handler, MPI_ERRHANDLER_NULL);
     }
 
     fn MPI_Errhandler_set as mpi_errhandler_set_(comm: MPI_Comm, with: MPI_Errhandler) {
@@ -122,4 +138,10 @@ pub extern "C" fn MPI_Wtime() -> f64 {
 #[cfg_attr(feature = "linked", unsafe(no_mangle))]
 pub extern "C" fn MPI_Wtick() -> f64 {
     1e-9
+}
+
+/// The standard has it do nothing, unless a profiler replaces it.
+#[cfg_attr(feature = "linked", unsafe(no_mangle))]
+pub extern "C" fn MPI_Pcontrol(_level: int) -> int {
+    MPI_SUCCESS
 }

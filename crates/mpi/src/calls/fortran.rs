@@ -97,6 +97,21 @@ subroutines! {
         *error = put_string(&error_string(*code), text, room, len);
     }
 
+    fn mpi_comm_set_name_(comm: *const int, name: *const char, error: *mut int, room: usize) {
+        communicators::set_name(*comm, array(name, room));
+        *error = MPI_SUCCESS;
+    }
+
+    fn mpi_comm_get_name_(
+        comm: *const int, name: *mut char, len: *mut int, error: *mut int, room: usize,
+    ) {
+        *error = put_string(&Communicator::get(*comm).name.borrow(), name, room, len);
+    }
+
+    fn mpi_pcontrol_(level: *const int) {
+        environment::MPI_Pcontrol(*level);
+    }
+
     fn mpi_buffer_detach_(_buffer: *mut void, size: *mut int, error: *mut int) {
         *error = MPI_Buffer_detach(null_mut(), size);
     }

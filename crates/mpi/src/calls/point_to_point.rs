@@ -129,6 +129,23 @@ calls! {
         put(request, ENGINE.with(|engine| engine.prepare(send)));
     }
 
+    fn MPI_Bsend_init as mpi_bsend_init_(
+        buf: *const void, count: int, datatype: MPI_Datatype, dest: int, tag: int, comm: MPI_Comm,
+        request: *mut MPI_Request,
+    ) {
+        let send = transfer(Mode::Buffered, Buffer::new(buf, count, datatype), dest, tag, comm);
+        put(request, ENGINE.with(|engine| engine.prepare(send)));
+    }
+
+    /// `synchronous.c` makes `MPI_Ssend_init` of this.
+    fn tidewater_mpi_ssend_init as tidewater_mpi_ssend_init_(
+        buf: *const void, count: int, datatype: MPI_Datatype, dest: int, tag: int, comm: MPI_Comm,
+        request: *mut MPI_Request,
+    ) {
+        let send = transfer(Mode::Synchronous, Buffer::new(buf, count, datatype), dest, tag, comm);
+        put(request, ENGINE.with(|engine| engine.prepare(send)));
+    }
+
     fn MPI_Recv_init as mpi_recv_init_(
         buf: *mut void, count: int, datatype: MPI_Datatype, source: int, tag: int, comm: MPI_Comm,
         request: *mut MPI_Request,
