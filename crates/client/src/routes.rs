@@ -11,7 +11,7 @@ use std::{
     fs::File,
     io::{self, Read, Seek, Write},
     path::Path,
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tidewater_model::api::{
     ArrivalInfo, ClusterInfo, Decision, Drained, Health, JobFilter, JobInfo, LogPage, LogRecord,
@@ -63,18 +63,22 @@ impl Client {
         self.get(&format!("jobs/{}", escape(job)))
     }
 
-    /// The job once it has ended, or as it stands after `at_most`, which is capped at 10 s.
+    /// The job once it has ended, or as it stands after `at_most`.
     pub fn wait_for(&self, job: impl Display, at_most: Duration) -> Result<JobInfo, Error> {
-        self.get(&format!("jobs/{}?{}", escape(job), wait(at_most)))
-    }
-
-    pub fn wait(&self, job: impl Display) -> Result<JobInfo, Error> {
+        let began = Instant::now();
         loop {
-            let info = self.wait_for(&job, POLL)?;
-            if info.state.has_ended() {
+            // A controller holds no request for longer than `POLL`.
+            let left = at_most.saturating_sub(began.elapsed());
+            let info: JobInfo =
+                self.get(&format!("jobs/{}?{}", escape(&job), wait(left.min(POLL))))?;
+            if info.state.has_ended() || left <= POLL {
                 return Ok(info);
             }
         }
+    }
+
+    pub fn wait(&self, job: impl Display) -> Result<JobInfo, Error> {
+        self.wait_for(job, Duration::MAX)
     }
 
     /// Returns once the job has ended, which is when its threads have delivered their files.

@@ -126,9 +126,8 @@ fn ends_though_never_left_to_sleep_it_all(args: &[&str], expected: &str) {
     let cluster = TestCluster::start(3);
     let job = cluster.submit(&Launch { checkpoint_every: None, ..launch(&behave(), 1, args) });
     let ended = (0..12).any(|_| {
-        // One wait lasts 10 s at most, which is just when the clock is noted.
-        let wait = || cluster.client().wait_for(job, Duration::from_secs(7)).unwrap();
-        (0..2).any(|_| wait().state.has_ended()) || !crash_hosts(&cluster, job, 1)
+        let info = cluster.client().wait_for(job, Duration::from_secs(14)).unwrap();
+        info.state.has_ended() || !crash_hosts(&cluster, job, 1)
     });
     assert!(ended, "each crash made it begin its sleep again");
     assert_eq!(cluster.succeeded(job), expected);
