@@ -51,13 +51,21 @@ pub fn missing_inputs(launch: &Launch) -> Result<Vec<PathBuf>, Error> {
     let Some(script) = script(launch).filter(|path| path.components().all(is_plain)) else {
         return Ok(Vec::new());
     };
-    let local = launch.inputs.iter().map(|path| crate::launch::base_name(path));
+    // An input in a subfolder gives up its base name, or `old/run.py` would be run for `run.py`.
+    let is_nested = |path: &Path| {
+        path.components().all(is_plain) && path.iter().filter(|part| *part != ".").count() > 1
+    };
+    let local = launch.inputs.iter().filter(|path| !is_nested(path));
+    let local = local.map(|path| crate::launch::base_name(path));
     let mut taken = local.collect::<Result<Names, _>>()?;
     let remote =
         launch.remote_inputs.iter().filter_map(|it| Path::new(it.path()).file_name()?.to_str());
     taken.extend(remote.map(String::from));
-    let is_taken =
-        |path: &PathBuf| path.iter().any(|part| taken.iter().any(|name| part == name.as_str()));
+    let from_here = |path: &Path| Path::new(".").join(path);
+    let is_taken = |path: &PathBuf| {
+        path.iter().any(|part| taken.iter().any(|name| part == name.as_str()))
+            || launch.inputs.iter().any(|input| from_here(path).starts_with(from_here(input)))
+    };
     Ok(with_neighbours(&script).into_iter().filter(|path| !is_taken(path)).collect())
 }
 
@@ -189,7 +197,8 @@ fn imported_by(statement: &str) -> impl Iterator<Item = String> {
 
 /// All that the user's own text may import, even from within a function or a shell's quotes.
 fn mentions(text: &str) -> Names {
-    let statements = text.split(['\n', ';', ':', '"', '\'']);
+    let text = text.replace('\r', "").replace("\\\n", " ");
+    let statements = text.split(['\n', ';', ':', '"', '\'', '\u{feff}']);
     statements.flat_map(|it| imported_by(it.rsplit("-c ").next().unwrap_or(it))).collect()
 }
 
