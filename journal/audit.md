@@ -1,6 +1,6 @@
 # The independent audit
 
-Seventeen audits are recorded here; [the seventeenth](#a-seventeenth-independent-audit) is the latest. No answer was wrong under its faults. It found six bugs, one of which lost files.
+Eighteen audits are recorded here; [the eighteenth](#an-eighteenth-independent-audit) is the latest. No answer was wrong under its faults. It found six bugs, one of which lost files.
 Older entries call a finding open as of their own time. [CHECKLIST.md](../tests/audit/CHECKLIST.md) has the list of promises, with the latest verdicts.
 
 The first auditor wrote none of Tidewater and read none of its code, tests or journal: only the design, the
@@ -859,3 +859,44 @@ These guesses were wrong: that a handler or another OS thread disturbs a blocked
 | the rest | Only new fields, new tests or another library. |
 
 **Checked,** some only in part: rows 104 and 109 to 119. The dashboard's test was only read.
+
+## An eighteenth independent audit
+
+An eighteenth auditor, who had written none of Tidewater, read the code for stores and the queue, and aimed for an hour at the newest features in combination. It fixed its own findings, so those fixes await another audit.
+The cores were crowded and the nodes' folders on a tmpfs, so it says nothing about shares or losses of power. It made no partitions.
+
+| load | met | result |
+|---|---|---|
+| 73 chains of an array and a dependent job. Shell pipelines read S3 or a shared folder, map an input, stir a large heap and a large file, and publish. | 81 crashes, pauses and old, empty or rotten disks; 120 suspensions, 58 drains and 74 moves | all as a native run; one `.partial` folder was left behind |
+| 363 rings that chain `rdtsc` and polls into their lines and files, and mostly fail or are cancelled | 127 faults aimed at their ends, and drains | 69,231 right lines and no wrong file, but workers crashed (finding 89) |
+| 15 such rings with 37 MiB of files for each thread, on a debug build | 22 faults | three took over 70 s to end, and did so within 17 s of the last fault. Their files were not compared. |
+| an upgrade from 7a560f1 with three heads, under `record.py` | 5 crashes | no violation in 39,289 messages |
+| 25 shell scripts on large files and inputs by URL | no fault | as native runs, except that renaming an input is refused, and `diff` met the memory cap |
+
+Nine of the chains and 79 of the rings were linked at fixed addresses. The drivers of these loads are not in the repository.
+
+### Findings
+
+86. **A paused node put an old job's files over a later job's in S3.** It made the `PUT` that it had been asked for when it woke (`stores/paused-node-publishes-an-old-file.py`).
+    A check of the lease would leave the moment after it, and not all servers have conditional writes. So every file now goes by a multipart upload, which is closed before its job ends.
+    In three runs each, in turn, 2,000 small files then took 2.9 to 4.3 s in S3, against 1.4 to 2.7, and 3.0 to 4.4 s in a folder, against 1.9 to 3.9.
+87. **A private file was published readable by all** in a shared folder (`stores/private-file-is-published-to-all.py`).
+88. **A node that had not mounted a shared folder failed its readers, and blamed the user** (`stores/unmounted-folder-fails-a-job.py`). An empty folder alone was no proof, since a user may remove the only file, so its inode must differ too.
+    Listing and publishing on such a node are still a known issue.
+89. **A cancelled job crashed workers without end** (`promises/delivered-thread-forgets-its-files.py`). [The fix for finding 73](bugs/second-delivery-cuts-a-file-short.md) was incomplete. The load's answers were all right, and only the nodes' logs showed it.
+90. **The genome example merged samples that an earlier run had left** (`stores/genome-example.py`).
+91. **With `--input old/run.py`, Python ran that for `run.py`, with status 0** (`stock/input-stands-in-for-a-script.py`). Imports after a byte order mark or a continued line were missed too.
+
+A folder of Python modules with no `__init__.py` is still not shipped, so a script that catches `ImportError` goes on without it. The README's `$(tidewater build)` lacked the quotes that a path with a space needs.
+
+### Tests that their authors had changed
+
+| test | verdict |
+|---|---|
+| `state/huge-pages-swell-checkpoints.py`, `stores/publishing-survives-crashes.py` | Stricter. The first has its limit of 1 MiB again, and the second reads each file as it appears. |
+| `security/allowances-add-up.py` | As strict. Only the intruders' start is synchronised. |
+| the sleeping jobs in `replay.rs` | As strict. They now get the 14 s that the test named, which is still far less than their 25 s of sleep. |
+| `memory/owner-cannot-get-memory-back.py` | As strict. No borrower can now free its memory by ending. |
+| three tests of programs that are not PIEs | As strict for those that are linked too low, which alone are still refused. |
+
+**Checked,** some only in part: rows 1 to 3, 8 to 11, 15, 20, 21, 28, 29, 33, 44, 48, 58, 67, 76, 92, 95 to 100, 105, 107, 109, 115 and 119 to 127.
