@@ -116,4 +116,7 @@ These were reproduced with a debug build, on 16 cores at a load of 70 to 170.
 | `suspension-loses-children`, which ran out of time | [Inline children](short-children.md) were timed by the wall clock, so one that lost its core seemed long. Only inline children are timed, so the parent never tried another, and each of the rest waited for several commits. | Time off the core no longer counts beyond a tick, and the estimate fades. Side by side, the case took 19 to 43 s in six runs, and 135 and 81 s with the old code. |
 | `allowances-add-up` | The case raised six quotas in turn. If two intruders took their memory first, the node was full but within its bound, and the other four waited for the 4 MiB that was their signal. A pause of 0.5 s between the raises gave the same failure, after the same 46 s. | The case gives its signal once all six have their grants. That workers' allowances can fill a very small node was left. |
 | `short_sleeps_that_were_over_are_not_all_slept_again` | It meant to crash a node every 14 s, but the client caps a wait at 10, and the clock is noted after 9.9. This was found by reading. | It waits twice for 7 s. |
-| `every_family_of_calls_survives_moves_and_crashes`: 8 runs in 8, at a load of 160 | In the four that we read, the job was still being moved at its deadline of 240 s, after 250 to 400 moves of each rank. | Nothing. The message of the one earlier failure, at a load of 120, was not kept. |
+| `every_family_of_calls_survives_moves_and_crashes`: 8 runs in 8, at a load of 160 | In the four that we read, the job was still being moved at its deadline of 240 s, after 250 to 400 moves of each rank. | Nothing. On four cores of its own it passed 5 runs in 5, and that job took 24 s in the one that was timed. The message of the one earlier failure, at a load of 120, was not kept. |
+| `cancel-makes-room-for-a-replay`, whose job never ended | A stopped thread had freed its files, but was saved as having yet to deliver them, so each restore crashed its worker. | It keeps them until their delivery is recorded. The case then passed 27 runs in 27. |
+
+The dashboard's test did not fail in 17 runs. `many-trivial-tasks` asks for 250 tasks a second, and got 277 to 434 in six runs on cores of its own, beside a busy disk.
