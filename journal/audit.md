@@ -862,7 +862,7 @@ These guesses were wrong: that a handler or another OS thread disturbs a blocked
 
 ## An eighteenth independent audit
 
-An eighteenth auditor, who had written none of Tidewater, read the code for stores and the queue, and aimed for an hour at the newest features in combination. It fixed its own findings, so those fixes await another audit.
+An eighteenth auditor, who had written none of Tidewater, read the code for stores and the queue, and aimed for an hour at the newest features in combination. It fixed most of its own findings, so those fixes await another audit.
 The cores were crowded and the nodes' folders on a tmpfs, so it says nothing about shares or losses of power. It made no partitions.
 
 | load | met | result |
@@ -886,6 +886,7 @@ Nine of the chains and 79 of the rings were linked at fixed addresses. The drive
 89. **A cancelled job crashed workers without end** (`promises/delivered-thread-forgets-its-files.py`). [The fix for finding 73](bugs/second-delivery-cuts-a-file-short.md) was incomplete. The load's answers were all right, and only the nodes' logs showed it.
 90. **The genome example merged samples that an earlier run had left** (`stores/genome-example.py`).
 91. **With `--input old/run.py`, Python ran that for `run.py`, with status 0** (`stock/input-stands-in-for-a-script.py`). Imports after a byte order mark or a continued line were missed too.
+92. **The SDK delivers another value if attributes make two names alike.** With `#[serde(alias = "B")] A(u8), B(u8)`, `B(1)` arrives as `A(1)`. Ten other awkward values arrived unchanged or were refused. This one is open.
 
 A folder of Python modules with no `__init__.py` is still not shipped, so a script that catches `ImportError` goes on without it. The README's `$(tidewater build)` lacked the quotes that a path with a space needs.
 
@@ -899,4 +900,4 @@ A folder of Python modules with no `__init__.py` is still not shipped, so a scri
 | `memory/owner-cannot-get-memory-back.py` | As strict. No borrower can now free its memory by ending. |
 | three tests of programs that are not PIEs | As strict for those that are linked too low, which alone are still refused. |
 
-**Checked,** some only in part: rows 1 to 3, 8 to 11, 15, 20, 21, 28, 29, 33, 44, 48, 58, 67, 76, 92, 95 to 100, 105, 107, 109, 115 and 119 to 127.
+**Checked,** some only in part: rows 1 to 3, 8 to 11, 15, 20, 21, 28, 29, 33, 44, 48, 58, 67, 76, 92, 94 to 100, 105, 107, 109, 115 and 119 to 127.
