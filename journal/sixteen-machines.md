@@ -49,3 +49,8 @@ No other scenario has many threads that sleep. A thread now stays unless it woul
 [the rule that nobody is packed beside jobs that wait](gaps-of-coupled-jobs.md). So the full size was not run.
 
 **Disks fill unevenly.** In the first run, machines used from 12 to 24 GB. And as the sleepers start and end they are busy for a while, and thousands are still moved for it.
+
+## Nodes of their own
+
+**The question.** The model has no tunnel, and its ranks do not compute while a message travels. Is the borrower packed on VMs once the owner's jobs have nodes of
+their own, and what does the owner then get? That takes the same 20 machines, of which 16 then repeat the `spike`.

@@ -41,9 +41,10 @@ pub fn borrowers(trace: &Trace, ledger: &Ledger, spiking: &[usize], spike: Span)
     let after = Span { from: spike.until, until: trace.cycle.until };
     let others = (0..trace.tenants.len()).filter(|tenant| !spiking.contains(tenant));
     let borrowers = others.filter_map(|tenant| {
-        // Short jobs end by themselves; only those that outlast the spike's start must make way.
+        // Short jobs end by themselves, and sleepers are in nobody's way.
         let stays = trace.demands.iter().any(|demand| {
             demand.tenant == tenant
+                && demand.cpus > 0.0
                 && demand.during.from < spike.from
                 && demand.during.until > spike.from.midpoint(spike.until)
         });

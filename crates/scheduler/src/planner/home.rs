@@ -17,7 +17,7 @@ use crate::parameters::{
     WIDTH, ratio, smooth,
 };
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::Cpu;
 
 /// The part of a machine that a home has beyond the share, at least.
@@ -102,7 +102,12 @@ pub fn redraw(survey: &Survey, homes: &mut [Home], elapsed_s: f64) {
         find(&machines, *id).into_iter().for_each(|at| machines[at].claims += 1);
     }
     let rivals = Vec::from_iter(survey.tenants.iter().filter(|it| it.lasting > machine_cpus));
-    let waited_s = if wait_much(survey) { elapsed_s } else { -elapsed_s };
+    let waited_s = match wait_much(survey) {
+        true => elapsed_s,
+        // Those that waited have been joined by many, and will be gathered on nodes that they can keep busy.
+        false if survey.jobs.iter().any(|job| job.is_exclusive) => -WAITERS_S,
+        false => -elapsed_s,
+    };
 
     // Every borrower gives machines up before any takes more.
     for (tenant, (home, draft)) in homes.iter_mut().zip(&mut drafts).enumerate() {
@@ -144,6 +149,21 @@ pub fn redraw(survey: &Survey, homes: &mut [Home], elapsed_s: f64) {
         home.binds &= !draft.kept.is_empty();
         home.machines = draft.kept.into_iter().map(|at| machines[at].id).collect();
         home.booked_cpus = draft.booked_cpus;
+    }
+}
+
+/// A new planner cannot know what tenants were used to, and may have come in the middle of a handover. In a large
+/// cluster, one that has most of its nodes to itself is taken to have had all of them.
+pub fn inherit(survey: &Survey, homes: &mut [Home]) {
+    let mut tenants_at = vec![BTreeSet::new(); survey.sites.len()];
+    for lot in survey.lots.iter().filter(|lot| survey.jobs[lot.job].is_dense()) {
+        tenants_at[lot.at].insert(survey.jobs[lot.job].tenant);
+    }
+    for (tenant, home) in homes.iter_mut().enumerate().filter(|_| tenants_at.len() > 2 * WIDTH) {
+        let held = Vec::from_iter(tenants_at.iter().filter(|it| it.contains(&tenant)));
+        if 2 * held.iter().filter(|it| it.len() == 1).count() > held.len() {
+            home.usual_part = held.len() as f64 / tenants_at.len() as f64;
+        }
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod fairness;
 mod gaps;
+mod machines;
 mod placing;
 mod readings;
 mod spike;

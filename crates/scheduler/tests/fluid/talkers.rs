@@ -57,3 +57,26 @@ fn fall_behind_and_grow_back(most_threads: usize, most_moves: u64) {
     let moved = world.threads_moved[0] - moved;
     assert!(moved <= most_moves, "{moved} threads moved, where 2,250 would do");
 }
+
+/// Twelve tenants that each fill 14 tiny nodes, and another that has yet to come.
+fn slivers() -> (World, Vec<JobId>) {
+    let mut weights = [1.0; 13];
+    weights[12] = 3.0;
+    let mut world = World::uniform(168, 0.012, &weights);
+    world.submit_together(0..12, 2500, MB / 10, Habit::Talking(2e-5));
+    world.run(20.0);
+    let jobs = world.jobs.keys().copied().collect();
+    (world, jobs)
+}
+
+#[test]
+fn a_leader_that_comes_in_the_middle_of_a_handover_packs_the_borrowers() {
+    let (mut world, jobs) = slivers();
+    world.submit(12, 4000, MB / 10, Habit::Talking(2e-5));
+    world.run(0.1);
+    world.fail_over();
+    world.run(15.0);
+    let is_packed = |&job: &JobId| world.nodes_of(job).len() <= 13;
+    // The last began on what the others left, and has no nodes to itself.
+    assert!(jobs[..11].iter().all(is_packed), "\n{}", world.picture());
+}

@@ -100,6 +100,18 @@ fn a_flawless_run_has_the_figures_worked_out_by_hand() {
 }
 
 #[test]
+fn sleepers_and_a_short_job_before_the_spike_make_no_borrower() {
+    let mut trace = run();
+    trace.tenants.push(Tenant { name: "small".into(), ..trace.tenants[BORROWER].clone() });
+    trace.samples.iter_mut().for_each(|sample| sample.cpu_s.push(0.0));
+    trace.views.iter_mut().for_each(|view| view.threads.push(8));
+    for (during, cpus) in [(CYCLE, 0.0), (Span { from: 10.0, until: 11.0 }, 1.0)] {
+        trace.demands.push(Demand { tenant: 2, during, cpus, ..Demand::default() });
+    }
+    assert_near(Figures::of(&trace).spike.handover_s, 10.0);
+}
+
+#[test]
 fn one_spare_machine_is_allowed_and_a_second_is_not() {
     let mut trace = run();
     place(&mut trace, 35.0..40.0, [30, 30, 20, 0, 0, 0, 0, 0]);

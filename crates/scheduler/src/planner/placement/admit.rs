@@ -4,11 +4,11 @@
 //! to its home. So an owner's new threads start where the borrower is about to leave.
 
 use super::layout::{Layout, Load, MOST_THREADS_OF_A_JOB};
-use super::{least, payoff::SPLIT_LOSS};
+use super::{exclusive, least, payoff::SPLIT_LOSS};
 use crate::parameters::{CONFIRM_S, DEAD_BAND, TOLERANCE, USABLE_MEMORY, WIDTH, ratio};
 use crate::planner::survey::Lot;
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use tidewater_model::units::Size;
 
 /// Why threads cannot be placed yet.
@@ -45,6 +45,10 @@ pub fn place_many(layout: &mut Layout, like: &Lot, threads: u64) -> Result<Vec<u
     let (job, each) = (&layout.survey.jobs[like.job], layout.load_of_one(like));
     let left = match (job.coupled, layout.survey.tenants[job.tenant].will_contend()) {
         (true, false) => place_together(layout, like, &each, threads),
+        (true, true) if job.is_exclusive => match exclusive::place(layout, like, &each, threads) {
+            0 => 0,
+            left => place_whole(layout, like, &each, left),
+        },
         (true, true) if !job.is_major => place_whole(layout, like, &each, threads),
         _ => threads,
     };
@@ -52,9 +56,10 @@ pub fn place_many(layout: &mut Layout, like: &Lot, threads: u64) -> Result<Vec<u
     Ok(layout.sites().map(|site| layout.threads_at(like.job, site) - before[site]).collect())
 }
 
-/// Gives threads that are due all they want the fewest nodes with CPUs for them. Returns how many are left.
+/// Gives threads that are due all they want the fewest nodes with CPUs for them, on the fewest machines.
+/// Returns how many are left.
 fn place_together(layout: &mut Layout, like: &Lot, each: &Load, all: u64) -> u64 {
-    let mut left = all;
+    let (mut left, mut begun) = (all, BTreeSet::new());
     while left > 0 {
         let fitting = |at: usize| {
             let free_cpus =
@@ -64,10 +69,17 @@ fn place_together(layout: &mut Layout, like: &Lot, each: &Load, all: u64) -> u64
             let threads = if holds_all { all } else { (threads + TOLERANCE) as u64 };
             threads.min(layout.room(like, at)).min(left)
         };
-        let most = layout.sites().map(fitting).max().unwrap_or(0);
-        let sites = layout.sites().filter(|&at| most > 0 && fitting(at) == most);
+        let machine = |at: usize| layout.survey.sites[at].machine;
+        let mut machines = BTreeMap::<u32, u64>::new();
+        layout.sites().for_each(|at| *machines.entry(machine(at)).or_default() += fitting(at));
+        let merit = |at: usize| {
+            (fitting(at), begun.contains(&machine(at)), machines[&machine(at)].min(left))
+        };
+        let best @ (most, ..) = layout.sites().map(merit).max().unwrap_or_default();
+        let sites = layout.sites().filter(|&at| most > 0 && merit(at) == best);
         let crowding = |at| layout.crowding(like, each, at, most as f64);
         let Some(at) = least(sites, crowding, |_| true) else { break };
+        begun.insert(machine(at));
         layout.admit(like, each, at, most);
         left -= most;
     }

@@ -23,7 +23,7 @@ const MOST_FAILURES: usize = 64;
 pub struct Imbalance {
     overload_s: f64,
     uneven_s: f64,
-    idle_s: f64,
+    pub(super) idle_s: f64,
     /// The part of it that firm threads have lately taken.
     pub(super) usual_firm: f64,
     /// The same for those of jobs that have run for long.
@@ -182,6 +182,7 @@ impl Scale {
         });
         let tenant = &layout.survey.tenants[job.tenant];
         tenant.will_contend()
+            && !job.is_exclusive
             && !job.is_resting()
             && (!job.rigid || (!tenant.is_short() && (is_in_the_way || self.band < DEAD_BAND)))
     }

@@ -132,6 +132,12 @@ impl Layout {
             for (at, booked) in home.iter().enumerate().filter(|it| *it.1 > 0.0) {
                 let most = 2.0 * DEAD_BAND * self.survey.sites[at].cpus;
                 self.loads[at].overbooked += (dues[at] - booked).clamp(-most, most);
+                // An exclusive job makes do with what the borrower leaves, and its tenant's others make up for that.
+                let exclusive = self.lots_at[at].iter().filter(|&&it| self.job_of(it).is_exclusive);
+                let due = |&it: &usize| self.each[it].due * self.survey.lots[it].threads as f64;
+                let left_cpus = (self.survey.sites[at].cpus - booked).max(0.0);
+                let beyond = exclusive.map(due).sum::<f64>() - left_cpus;
+                self.loads[at].overbooked += beyond.max(0.0);
             }
         }
     }
@@ -143,7 +149,7 @@ impl Layout {
         let tenant = &self.survey.tenants[job.tenant];
         let pace = tenant.waking_pace();
         // A coupled job cannot use a node's idle CPU while it waits for another node.
-        let demand = lot.demand * if job.coupled && job.nodes > 1 { pace } else { 1.0 };
+        let demand = lot.demand * if job.keeps_one_pace() { pace } else { 1.0 };
         let free = if job.coupled || lot.is_passing { 0.0 } else { demand };
         let load = Load { demand, free, bytes: lot.bytes + lot.wanted_bytes, ..Load::default() };
         if lot.is_passing || job.is_spread {
@@ -250,7 +256,7 @@ impl Layout {
     pub(super) fn overlook_split_jobs(&mut self, tenant: usize) {
         for &index in &self.lots_of[tenant] {
             let (lot, job) = (&self.survey.lots[index], self.job_of(index));
-            if job.coupled && !job.rigid && job.nodes > 1 {
+            if job.keeps_one_pace() && !job.rigid && !job.is_exclusive {
                 self.loads[lot.at].due -= lot.threads as f64 * self.each[index].due;
                 self.each[index].due = 0.0;
             }
@@ -370,6 +376,12 @@ impl Layout {
         let lot = &self.survey.lots[index];
         self.loads[lot.from].bytes + self.each[index].bytes * lot.threads as f64
             <= USABLE_MEMORY * self.survey.sites[lot.from].memory_bytes
+    }
+
+    /// How far a message goes: 0 within a machine, 1 within a rack, and otherwise 2.
+    pub(super) fn hops(&self, from: usize, to: usize) -> f64 {
+        let (from, to) = (&self.survey.sites[from], &self.survey.sites[to]);
+        f64::from(from.machine != to.machine) + f64::from(from.rack != to.rack)
     }
 
     /// How much emptier a site must be to make up for the way there: with no checkpoint, or to another rack.

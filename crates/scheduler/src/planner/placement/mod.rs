@@ -4,6 +4,7 @@
 //! |---|---|
 //! | [`memory::drain`] | off nodes that are draining |
 //! | [`memory::make_room`] | off nodes that are short of memory |
+//! | [`exclusive::arrange`] | of a contender's many coupled jobs, to one or two nodes for each |
 //! | [`spread::pack`] | of a borrower, into its [home](super::home) |
 //! | [`spread::spread`] | of a tenant with many free threads, evenly over the cluster |
 //! | [`balance::relieve`] | off nodes whose threads are due more CPU than others' are |
@@ -16,6 +17,7 @@
 mod admit;
 mod allowance;
 mod balance;
+mod exclusive;
 mod gaps;
 mod layout;
 mod memory;
@@ -35,6 +37,7 @@ pub fn apply_rules(layout: &mut Layout) {
     let mut heaviest_first = Vec::from_iter(0..layout.survey.tenants.len());
     heaviest_first.sort_by(|&a, &b| weight(b).total_cmp(&weight(a)));
     for tenant in heaviest_first {
+        exclusive::arrange(layout, tenant);
         spread::pack(layout, tenant);
         spread::spread(layout, tenant);
     }
