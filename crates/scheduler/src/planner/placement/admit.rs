@@ -5,9 +5,7 @@
 
 use super::layout::{Layout, Load, MOST_THREADS_OF_A_JOB};
 use super::{exclusive, least, payoff::SPLIT_LOSS};
-use crate::parameters::{
-    CONFIRM_S, DEAD_BAND, MANY_THREADS, TOLERANCE, USABLE_MEMORY, WIDTH, ratio,
-};
+use crate::parameters::{CONFIRM_S, DEAD_BAND, TOLERANCE, USABLE_MEMORY, WIDTH, ratio};
 use crate::planner::survey::Lot;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
@@ -98,41 +96,27 @@ fn place_whole(layout: &mut Layout, like: &Lot, each: &Load, threads: u64) -> u6
 
 /// Deals threads out to the least crowded nodes, and to no more of a large cluster than they need.
 fn place_apart(layout: &mut Layout, like: &Lot, each: &Load, mut left: u64) {
-    let offer = |layout: &Layout, at: usize, spared: f64| {
-        let crowding = ((layout.crowding(like, each, at, 1.0) + spared) * 1e9) as i64;
+    let offer = |layout: &Layout, at: usize| {
+        let crowding = (layout.crowding(like, each, at, 1.0) * 1e9) as i64;
         (layout.room(like, at) > 0).then_some(Reverse((crowding, at)))
     };
-    let mut all = Vec::from_iter(layout.sites().filter_map(|at| offer(layout, at, 0.0)));
-    all.sort();
-    let job = &layout.survey.jobs[like.job];
-    let due_cpus = if job.is_spread { f64::INFINITY } else { left as f64 * each.due };
-    let free_part = |at: usize| 1.0 - layout.loads[at].due / layout.survey.sites[at].cpus;
+    let mut all = BinaryHeap::from_iter(layout.sites().filter_map(|at| offer(layout, at)));
+    let mut offers = BinaryHeap::new();
+    let due_cpus =
+        if layout.survey.jobs[like.job].is_spread { f64::INFINITY } else { left as f64 * each.due };
+    let (mut cpus, mut room) = (0.0, 0);
     // A share that whole nodes hold within the tolerance needs no more. It would leave scraps on each, for others to be scattered over.
     let due_nodes = ratio(due_cpus, layout.survey.cpus) * layout.loads.len() as f64;
     let width = if all.len() > 2 * WIDTH && due_nodes * TOLERANCE > 1.0 { 0 } else { WIDTH };
-    // So one of many threads begins on the node that the last left part of, and leaves part of only one.
-    let is_tight = width == 0 && left as f64 >= MANY_THREADS * due_nodes;
-    let is_begun = |at: usize| (TOLERANCE..1.0 - TOLERANCE).contains(&free_part(at));
-    if let Some(nth) = all.iter().rposition(|&Reverse((_, at))| {
-        is_tight && is_begun(at) && layout.is_at_home(job.tenant, at)
-    }) {
-        all[nth..].rotate_left(1);
-    }
-    let (mut chosen, mut cpus, mut room) = (Vec::new(), 0.0, 0);
-    while (chosen.len() < width || cpus < due_cpus || room < left)
-        && let Some(Reverse((_, at))) = all.pop()
+    while (offers.len() < width || cpus < due_cpus || room < left)
+        && let Some(Reverse((crowding, at))) = all.pop()
     {
-        let least_part = if is_tight && free_part(at) < TOLERANCE { 0.5 } else { TOLERANCE };
-        let free_cpus = free_part(at).max(least_part) * layout.survey.sites[at].cpus;
+        let site_cpus = layout.survey.sites[at].cpus;
+        let free_cpus = (site_cpus - layout.loads[at].due).max(TOLERANCE * site_cpus);
         cpus += free_cpus - free_cpus % each.firm.max(1e-9);
         room += layout.room(like, at);
-        chosen.push(at);
+        offers.push(Reverse((crowding, at)));
     }
-    let offer = |layout: &Layout, at: usize| {
-        let spared = (cpus - due_cpus).max(0.0) / layout.survey.sites[at].cpus;
-        offer(layout, at, f64::from(is_tight && chosen.last() == Some(&at)) * spared)
-    };
-    let mut offers = BinaryHeap::from_iter(chosen.iter().filter_map(|&at| offer(layout, at)));
     let batch = left.div_ceil(64 * offers.len().max(1) as u64);
     while left > 0 {
         let Reverse((_, at)) = offers.pop().expect("there is room for all");
@@ -162,13 +146,10 @@ pub fn place_one(
         let pull = if has_idle_cpu { attachment.max(1.0) } else { attachment };
         let is_near = near.contains(&at) && layout.is_at_home(tenant, at);
         layout.crowding(like, &each, at, 1.0) - f64::from(is_near) * pull
-            + f64::from(layout.scatters(like.job, at)) * 2.0 * DEAD_BAND
     };
     let has_room = |at: usize| layout.room(like, at) > 0;
     let stride = layout.loads.len().div_ceil(SAMPLE).max(1);
     let sample = layout.sites().skip(turn % stride).step_by(stride).chain(near.iter().copied());
-    let admitted = layout.survey.lots[layout.surveyed.len()..].iter().rev().take(WIDTH);
-    let sample = sample.chain(admitted.map(|lot| lot.at).filter(|_| stride > 1));
     let at = least(sample, key, has_room).or_else(|| least(layout.sites(), key, has_room));
     let at = at.ok_or_else(|| why_not(layout, like, 1, 0))?;
     layout.admit(like, &each, at, 1);

@@ -7,8 +7,8 @@ use super::gaps::Gaps;
 use super::layout::{Layout, Load};
 use super::{least, payoff};
 use crate::parameters::{
-    CONFIRM_S, DEAD_BAND, LAG_BOUND_S, MEMORY_S, MOVE_CPU_S, MOVE_CPU_S_PER_BYTE, PAYBACK_S,
-    READING_S, TOLERANCE, USABLE_MEMORY, WIDTH, ratio, smooth,
+    CONFIRM_S, DEAD_BAND, MEMORY_S, MOVE_CPU_S, MOVE_CPU_S_PER_BYTE, PAYBACK_S, READING_S,
+    TOLERANCE, USABLE_MEMORY, WIDTH, ratio, smooth,
 };
 use crate::planner::survey::{Site, Work};
 use std::collections::{BTreeSet, VecDeque};
@@ -24,8 +24,6 @@ pub struct Imbalance {
     overload_s: f64,
     uneven_s: f64,
     pub(super) idle_s: f64,
-    /// The most that it has been uneven by in that time.
-    worst: f64,
     /// The part of it that firm threads have lately taken.
     pub(super) usual_firm: f64,
     /// The same for those of jobs that have run for long.
@@ -69,7 +67,6 @@ impl Imbalance {
             it.overload_s = add(it.overload_s, firm_level - 1.0, firm.band);
             let off = if is_taken_up { due_level - 1.0 } else { (due_level - 1.0).abs() };
             it.uneven_s = add(it.uneven_s, f64::from(is_contended) * off, due.band);
-            it.worst = if it.uneven_s > 0.0 { it.worst.max(off) } else { 0.0 };
             smooth(&mut it.usual_firm, firm_level.min(1.0), elapsed_s, MEMORY_S);
         }
         Gaps::note(layout, elapsed_s);
@@ -203,20 +200,7 @@ impl Scale {
         let job = layout.job_of(lot);
         let is_anchored = !layout.homes[job.tenant].is_empty() && !self.is_firm;
         let suffers = self.level(layout, from) > 1.0 + 3.0 * DEAD_BAND;
-        lost_s >= pause_s(layout, lot)
-            && (!is_anchored || (suffers && lost_s >= READING_S))
-            && (lost_s >= self.work_s(layout, lot, to) || repays(layout, lot, to))
-    }
-
-    /// The CPU time that it takes to even two sites out with a dense job's threads, in seconds of the first.
-    /// Moves that chased every passing imbalance would slow their nodes, and so cause the next.
-    fn work_s(&self, layout: &Layout, index: usize, to: usize) -> f64 {
-        let lot = &layout.survey.lots[index];
-        let gap = self.level(layout, lot.at) - self.level(layout, to);
-        // An imbalance that is fading must not come to seem cheap to mend.
-        let part = gap.max(layout.survey.sites[lot.at].imbalance.worst) / 2.0;
-        f64::from(layout.job_of(index).is_dense())
-            * ratio(part * MOVE_CPU_S, self.of(&layout.each[index]))
+        lost_s >= pause_s(layout, lot) && (!is_anchored || (suffers && lost_s >= READING_S))
     }
 
     fn batch(&self, layout: &Layout, index: usize) -> Option<Batch> {
@@ -249,12 +233,9 @@ impl Scale {
                 && loads[to].firm + unit.firm > most_firm * sites[to].cpus;
             let idles =
                 (!job.coupled || !self.is_firm) && busy_gain(layout, from, to, unit.demand) < -1e-9;
-            let scatters = self.level(layout, to) > 1.0 - 2.0 * DEAD_BAND
-                && !layout.survey.tenants[job.tenant].are_weights_failing()
-                && layout.scatters(lot.job, to);
             self.helps(layout, from, to, self.of(&unit))
                 && self.is_overdue(layout, index, from, to)
-                && !(overloads || idles || scatters)
+                && !(overloads || idles)
                 && (job.coupled || layout.link_room(index, to) > 0)
                 && layout.has_room(&lots, to, fullness)
         };
@@ -304,7 +285,6 @@ impl Scale {
             let to = layout.survey.lots[other].at;
             worst((lot, other)) < self.level(layout, from) - 2.0 * NARROW_BAND
                 && self.lost_s(layout, from) >= pause_s(layout, lot) + pause_s(layout, other)
-                && self.lost_s(layout, from) >= self.work_s(layout, lot, to)
                 && layout.spare_room(lot, to) > 0
                 && layout.spare_room(other, from) > 0
         };
@@ -318,14 +298,6 @@ fn pause_s(layout: &Layout, index: usize) -> f64 {
     let job = layout.job_of(index);
     // Threads that keep being moved show that earlier gains did not last.
     (CONFIRM_S + crossing_s) * if job.coupled { 1.0 } else { 0.5 } * (1.0 + job.moves).powi(2)
-}
-
-/// Whether all the CPU that a lot's threads would get on a site is idle, or comes from tenants that are well ahead of theirs.
-fn repays(layout: &Layout, index: usize, to: usize) -> bool {
-    let tenant = |lot: usize| &layout.survey.tenants[layout.job_of(lot).tenant];
-    let there = layout.lots_at[to].iter().filter(|&&lot| layout.survey.lots[lot].threads > 0);
-    let mut rivals = there.map(|&lot| tenant(lot)).filter(|it| it.contends());
-    rivals.all(|it| tenant(index).lag_s - it.lag_s >= LAG_BOUND_S / 3.0)
 }
 
 /// Whether a lot's threads sleep so much that moving one would take more CPU than it frees. Moves also wake

@@ -1,9 +1,7 @@
 //! A survey with every node's load, on which the rules make their moves.
 
 use super::{Allowance, memory};
-use crate::parameters::{
-    CONFIRM_S, DEAD_BAND, MANY_THREADS, MEMORY_S, READING_S, TOLERANCE, USABLE_MEMORY, WIDTH,
-};
+use crate::parameters::{CONFIRM_S, DEAD_BAND, MEMORY_S, READING_S, TOLERANCE, USABLE_MEMORY};
 use crate::planner::home::Home;
 use crate::planner::survey::{Lot, Site, Survey, Work};
 use std::collections::BTreeMap;
@@ -275,16 +273,6 @@ impl Layout {
 
     pub(super) fn threads_at(&self, job: usize, site: usize) -> u64 {
         self.mapped.get(&(job, site)).copied().unwrap_or(0)
-    }
-
-    /// Whether a job of very many threads would need another worker on this site of a large cluster.
-    /// Each takes CPU that no weight can hold back, so a few threads are not worth one.
-    pub(super) fn scatters(&self, job: usize, site: usize) -> bool {
-        let work = &self.survey.jobs[job];
-        self.loads.len() > 2 * WIDTH
-            && work.threads as f64 >= MANY_THREADS * WIDTH as f64
-            && !work.is_spread
-            && self.threads_at(job, site) == 0
     }
 
     pub(super) fn is_at_home(&self, tenant: usize, site: usize) -> bool {
