@@ -54,3 +54,41 @@ No other scenario has many threads that sleep. A thread now stays unless it woul
 
 **The question.** The model has no tunnel, and its ranks do not compute while a message travels. Is the borrower packed on VMs once the owner's jobs have nodes of
 their own, and what does the owner then get? That takes the same 20 machines, of which 16 then repeat the `spike`.
+
+**The rule about waiting was only the last link.** Each of the owner's 28 jobs is due 1.5 CPUs, which is more than a node, so it counted as large, and its four ranks were dealt
+to four machines. They really did wait. Such jobs now have one node or two, with no other job's ranks there (`exclusive.rs`). That applies only to a tenant that is due over ten nodes.
+A job that is due all it wants starts on the fewest machines.
+
+| one run each | `spike-target-tenth`, before | after | `spike` on 16, before | after |
+|---|---|---|---|---|
+| seed | 617978269 | 2545458660 | 2008837085 | 3063355970 |
+| right answers, wrong ones | 346, 0 | 358, 0 | 530, 0 | 526, 0 |
+| `packed_s`, `working_s` | never | 7.2, 14.1 | 2.0, 2.3 | 2.0, 2.0 |
+| the owner's usual CPUs in the spike | 28 to 33 | 33 to 37 | 28 to 31 | 28 to 31 |
+| `net_error` | 0.37 | 0.38 | 0.142 | 0.124 |
+| `net_lapses` | | | 0.62 | 0.54 |
+| `useful_work` | 0.60 | 0.54 | at most 0.79 | 0.68 |
+
+The rule hardly touches the `spike`. Its gain there is from an earlier change, which keeps a lone job whole: that now gets 3.4 CPUs, where it got 2.9.
+
+**P4 is still missed, and placement can do little more for it.**
+
+- The tenth's worst window is half outside the spike. There a job of four ranks needs four nodes, and so two machines. One link is as bad as three, and each rank still gets 0.6 CPUs.
+- It is judged against the 66 CPUs that are offered. In the spike tenants get 52 of the 80 cores, and only 9 stand idle. The tunnel, the nodes, the kernel and the host take the rest, so the borrower is 28% short too.
+- On 16 machines both are about 9% short in the spike. `idle` is 0.046, and the nodes' own work is the rest.
+
+| tried | result |
+|---|---|
+| The rule for tenants of any size | The first few jobs of a small spike met it for a moment, and short bursts on the model were 11.4% out. |
+| Counting such a job's whole due on a node that it shares with the borrower | The borrower left that node, and was packed into it again: 105,000 moves on the model, for 2,800. |
+| Placing it with the usual slack in its tenant's share | It began on nodes that the next plan booked for the borrower. 878 ranks moved, for 42. |
+| No job over two nodes' worth, and none moved while it rests | In the run above, some new jobs were just over, and stayed scattered. The bound is now on the tenant's mean, and scattered jobs do not rest. |
+
+Of 220 random loads on the model, the same 88 miss P4. Three changed, each for the better.
+
+**The harness took two small tenants for borrowers,** since they had sleepers and a short job just before the spike. No run could then have been packed. A borrower's long job must now want CPU.
+
+## The target
+
+**The question.** A tenth gives right answers and packs in seconds. Does one leader place, checkpoint and pack 1.6 TB on 600 nodes as it does a tenth of that, and are the answers right
+when a rack of 40 machines is lost at the peak? Only 200 machines hold those bytes.

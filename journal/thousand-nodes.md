@@ -49,6 +49,35 @@ At a sixth of the size, with 6, the small jobs had all run after 22 s, where the
 - **Admitting, placing or ending a job is one decision,** whatever its size. The longest came as the job of 56,000 threads was placed.
 - **At the full size, 12,000 threads still move as they start,** mostly for balance. Half of the jobs then have threads that first run after 45 s.
 - **With faults the planner never comes to rest.** It moves about 2,000 threads a second until the jobs end, a tenant's nodes treble, and one small tenant gets 68% too much.
-  It has begun before the first fault, so the witnesses' small jobs may be a cause. That was not traced, and the verdict on that run's history was not kept.
+  It has begun before the first fault, so the witnesses' small jobs may be a cause. [See below](#with-faults).
 - **Jobs that end** make the others' homes grow, for 22,000 moves in the last seconds.
 - **`share-thousand`** had a `net_error` of 0.110 (seed 3292950822): a light tenant, which had come 2 s before the heavy ones, got too much in the first minute. Plans took 10 ms, and the longest decision 8.
+
+## With faults
+
+A log of every plan showed three things.
+
+- **A new leader packed nobody.** It came 1.5 s into the spike, and did not know that any tenant had been used to more. The rule for balance then did all the work, a few threads at a time, and mixed the tenants.
+  A new leader now takes a tenant that has most of its nodes to itself to have had all of them. In the next run 46 of the 49 borrowers had homes. This is kept.
+- **Tenants that get too much are those that are scattered.** One that is due 11 nodes and lies on 60 got up to twice its share, and on 140 up to four times. By our reading each of its workers uses some CPU that no weight holds back.
+  The last job to be placed starts on what the others left, and lost threads go wherever a node is a little emptier. The model scatters them too, over 114 to 157 of 168 nodes, but has no such cost.
+- **Large swarms come to look coupled** once they have fallen behind, and are then weighted and moved as rigid jobs. That was not looked into.
+
+Three rules were tried against the scattering. The commit "Try keeping dense jobs from being scattered" has them, with tests.
+
+1. Threads of a dense job move only once the imbalance has cost the CPU time of their moves, unless they go to a tenant that is ahead.
+2. Narrow jobs are placed end to end, so that each leaves part of one node only. On the model the widest then began on 18 nodes or fewer.
+3. A node on which a job has no worker counts as 30% fuller. On the model the widest lay on 53 after a fault, for 157.
+
+| one run each | neither | the new leader's rule, and 1 | and 2 and 3 |
+|---|---|---|---|
+| with faults: seed | 3035845725 | 2658879315 | 3828729983 |
+| `net_error` | 0.68 | 0.46 | 1.01 |
+| `moves_per_thread` | 1.23 | 0.58 | 1.00 |
+| healthy nodes' leases: late, lost | 14, 0 | 172, 5 | 99, 0 |
+| without faults: `net_error` | 0.053 | not run | 0.064 |
+| `packed_s`, `running_s` | 19, 84 | | never, 98 |
+
+Every answer was right in each. In the second, whose host took two cores, the history kept P1 to P3; the third's verdict on them was not kept. In the third, two tenants still reached 140 and 200 nodes.
+Rule 3 gives way when a tenant's weights fail, and a scattered tenant's do, so that is the first thing to mend. With no gain shown and the packing lost, all three were taken out.
+The new leader's rule has not been run alone at this size. A sixth of the size on 8 cores of a busy machine lost 371 leases and finished no job, so it is no stand-in.
