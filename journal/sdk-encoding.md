@@ -55,4 +55,11 @@ It does so once for each field of each type, and only if `deserialize_any` was c
 
 A tuple struct that skips a field on one side is refused, if its lengths then differ.
 
+**Two parts with one name.** An independent audit found that `alias`, `rename` and a flattened map's keys can make them, and one then arrived as the other.
+
+| option | verdict |
+|---|---|
+| Check every value that has names, and hash its numbers too | Not built. Each struct would be encoded twice, and a `deserialize_with` that changes a value on purpose would be refused, though the first release took it. |
+| **Check only where the reader's list of names repeats one, or a struct is flattened** | Chosen, with each variant's number in the hash. A one-sided `rename` repeats no name, and serde shows a format no list for an internally tagged enum, so those two remain. |
+
 **Tests.** `crates/sdk/src/encode/tests.rs`, and `tests/cases/mpi/skipped-variant-becomes-the-next.py`.

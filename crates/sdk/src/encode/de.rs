@@ -5,6 +5,7 @@ use minicbor::Decoder;
 use minicbor::data::{Tag, Type};
 use serde::de::value::BorrowedStrDeserializer;
 use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, IntoDeserializer, Visitor};
+use std::{cell::RefCell, collections::BTreeMap};
 
 type Read<T> = Result<T, Failure>;
 type Name = &'static str;
@@ -12,7 +13,7 @@ type Name = &'static str;
 pub(super) struct Taken<'de, T> {
     pub value: T,
     pub rest: &'de [u8],
-    /// Some part of the type did not say what it expected, and so went by what it found.
+    /// Some part of the type did not say what it expected, and so went by what it found, or a name may have had two meanings.
     pub has_guessed: bool,
 }
 
@@ -20,6 +21,19 @@ pub(super) fn take<'de, T: Deserialize<'de>>(bytes: &'de [u8]) -> Read<Taken<'de
     let mut reader = Reader { cbor: Decoder::new(bytes), names: Vec::new(), has_guessed: false };
     let value = T::deserialize(&mut reader)?;
     Ok(Taken { value, rest: &bytes[reader.cbor.position()..], has_guessed: reader.has_guessed })
+}
+
+/// Aliases and renaming can give two fields or variants one name.
+fn has_twins(names: &'static [Name]) -> bool {
+    thread_local! {
+        static ANSWERS: RefCell<BTreeMap<(*const Name, usize), bool>> = RefCell::default();
+    }
+    let search = || (0..names.len()).any(|nth| names[..nth].contains(&names[nth]));
+    let key = (names.as_ptr(), names.len());
+    // A value may be read while the thread's locals are being dropped.
+    ANSWERS
+        .try_with(|all| *all.borrow_mut().entry(key).or_insert_with(search))
+        .unwrap_or_else(|_| search())
 }
 
 struct Reader<'de> {
@@ -144,7 +158,21 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         deserialize_bool() deserialize_i128() deserialize_u128() deserialize_f32() deserialize_f64()
         deserialize_char() deserialize_str() deserialize_string() deserialize_bytes() deserialize_byte_buf()
         deserialize_unit() deserialize_unit_struct(Name) deserialize_seq() deserialize_tuple(usize)
-        deserialize_map() deserialize_struct(Name, &[Name]) deserialize_identifier() deserialize_ignored_any()
+        deserialize_map() deserialize_ignored_any()
+    }
+
+    fn deserialize_struct<V>(self, _: Name, fields: &'static [Name], visitor: V) -> Read<V::Value>
+    where
+        V: Visitor<'de>,
+    {
+        self.has_guessed |= has_twins(fields);
+        self.item(visitor)
+    }
+
+    // A struct that flattens another is written as a map, where a field's name looks like any key.
+    fn deserialize_identifier<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
+        self.has_guessed |= self.cbor.datatype()? == Type::String;
+        self.item(visitor)
     }
 
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
@@ -168,7 +196,11 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         self.unnamed_fields(len, visitor)
     }
 
-    fn deserialize_enum<V: Visitor<'de>>(self, _: Name, _: &[Name], visitor: V) -> Read<V::Value> {
+    fn deserialize_enum<V>(self, _: Name, variants: &'static [Name], visitor: V) -> Read<V::Value>
+    where
+        V: Visitor<'de>,
+    {
+        self.has_guessed |= has_twins(variants);
         if self.tag_among(&[NAME])?.is_some() {
             return visitor.visit_enum(BorrowedStrDeserializer::new(self.name()?));
         }

@@ -71,7 +71,7 @@ pub fn decode_checked<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T
     if has_guessed && !encode_checked(&value, Vec::with_capacity(bytes.len()))?.ends_with(hash) {
         return Err(unreadable::<T>(
             "it would arrive as another value, as when an earlier variant of an untagged enum fits too; \
-             give such an enum a tag, and skip fields on both sides",
+             give such an enum a tag, give each part a name of its own, and skip fields on both sides",
         ));
     }
     Ok(value)

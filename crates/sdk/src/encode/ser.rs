@@ -73,6 +73,13 @@ impl Writer {
         self
     }
 
+    /// Notes which variant of an enum this is, since two may have one name.
+    #[inline]
+    fn of_enum(&mut self, name: Name, nth: u32) -> &mut Self {
+        self.shape.write_u64(nth.into());
+        self.of_type(name)
+    }
+
     fn variant(&mut self, name: Name) -> Result<&mut Self, Failure> {
         self.probe.iter_mut().for_each(|probe| probe.on_variant(name));
         self.cbor.map(1)?;
@@ -231,8 +238,8 @@ impl<'a> Serializer for Item<'a> {
         Ok(self.writer.of_type(name).cbor.undefined()?.ok()?)
     }
 
-    fn serialize_unit_variant(self, name: Name, _: u32, variant: Name) -> Done {
-        self.writer.of_type(name).name(variant)
+    fn serialize_unit_variant(self, name: Name, nth: u32, variant: Name) -> Done {
+        self.writer.of_enum(name, nth).name(variant)
     }
 
     fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: Name, value: &T) -> Done {
@@ -240,11 +247,11 @@ impl<'a> Serializer for Item<'a> {
         self.write(value, false)
     }
 
-    fn serialize_newtype_variant<T>(self, name: Name, _: u32, variant: Name, value: &T) -> Done
+    fn serialize_newtype_variant<T>(self, name: Name, nth: u32, variant: Name, value: &T) -> Done
     where
         T: Serialize + ?Sized,
     {
-        self.writer.of_type(name).variant(variant)?.value(value)
+        self.writer.of_enum(name, nth).variant(variant)?.value(value)
     }
 
     // Only here is a set told from a list, or one empty list from another.
@@ -284,8 +291,8 @@ impl<'a> Serializer for Item<'a> {
         self.writer.of_type(name).array(Some(len))
     }
 
-    fn serialize_tuple_variant(self, name: Name, _: u32, variant: Name, len: usize) -> Begun<'a> {
-        self.writer.of_type(name).variant(variant)?.array(Some(len))
+    fn serialize_tuple_variant(self, name: Name, nth: u32, variant: Name, len: usize) -> Begun<'a> {
+        self.writer.of_enum(name, nth).variant(variant)?.array(Some(len))
     }
 
     fn serialize_map(self, len: Option<usize>) -> Begun<'a> {
@@ -297,8 +304,8 @@ impl<'a> Serializer for Item<'a> {
         self.writer.of_type(name).map(None)
     }
 
-    fn serialize_struct_variant(self, name: Name, _: u32, variant: Name, _: usize) -> Begun<'a> {
-        self.writer.of_type(name).variant(variant)?.map(None)
+    fn serialize_struct_variant(self, name: Name, nth: u32, variant: Name, _: usize) -> Begun<'a> {
+        self.writer.of_enum(name, nth).variant(variant)?.map(None)
     }
 }
 

@@ -293,3 +293,41 @@ fn a_long_tuple_may_mix_packed_numbers_with_others() {
     let value = (1u8, 2u8, 0.5f64, 3u8, Some(4u8), 0.5f32, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16u8);
     assert_eq!(encode(&pass(&value).unwrap(), Vec::new()), encode(&value, Vec::new()));
 }
+
+#[test]
+#[allow(unreachable_patterns)]
+fn a_part_never_becomes_another_of_the_same_name() {
+    generated! {
+        enum Step {
+            #[serde(alias = "Down")]
+            Up(u8),
+            Down(u8),
+            #[serde(rename = "stop")]
+            Pause,
+            #[serde(rename = "stop")]
+            End,
+        }
+
+        struct Bounds {
+            #[serde(alias = "most", skip_serializing_if = "Option::is_none")]
+            least: Option<u8>,
+            most: Option<u8>,
+        }
+
+        struct Options {
+            #[serde(skip_serializing_if = "Option::is_none")]
+            limit: Option<u8>,
+            #[serde(flatten)]
+            others: BTreeMap<String, u8>,
+        }
+    }
+    assert_eq!(pass(&[Step::Up(1), Step::Pause]), Ok([Step::Up(1), Step::Pause]));
+    let others = BTreeMap::from([("limit".into(), 5)]);
+    let refused = [
+        pass(&[Step::Down(1)]).is_err(),
+        pass(&[Step::End]).is_err(),
+        pass(&Bounds { least: None, most: Some(5) }).is_err(),
+        pass(&Options { limit: None, others }).is_err(),
+    ];
+    assert_eq!(refused, [true; 4]);
+}
