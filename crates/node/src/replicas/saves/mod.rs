@@ -79,6 +79,8 @@ pub struct Schedule {
     in_full: bool,
     /// Hurries the batch that it was last in.
     hurry: Hurry,
+    /// The thread has just landed, and its checkpoint should come here too. Its holders are not known yet.
+    pub should_follow: bool,
     /// Its last write failed, or had nowhere to go.
     pub is_stuck: bool,
     /// The holders that have had no room for it since its last checkpoint.
@@ -208,6 +210,7 @@ impl Session {
     /// Has the thread want a checkpoint if its holders or its job's period call for one.
     pub fn note_need_of_checkpoint(&mut self, key: ThreadKey, now: Instant) {
         let period = self.hosted(key.job).job.spec.checkpoint_every;
+        let may_retreat = !self.hosted(key.job).retreat.is_empty();
         let has_better_holders = self.has_better_holders(key, now);
         let thread = self.threads.get_mut(&key).expect("the thread is resident");
         let copy = &mut thread.copy;
@@ -227,6 +230,13 @@ impl Session {
         if has_better_holders {
             let holders = copy.keeper.holders();
             copy.saving.want(holders.iter().any(|it| self.roster.is_draining(it.node)));
+        }
+        if std::mem::take(&mut copy.saving.should_follow)
+            && may_retreat
+            && copy.warm_nodes().count() > 0
+            && copy.warm_nodes().all(|it| it != self.seat.node)
+        {
+            copy.saving.want(false);
         }
         if let Some(member) = thread.entry.as_ref().and_then(Entry::member_in_cuts) {
             if copy.saving.wanted.is_none() {

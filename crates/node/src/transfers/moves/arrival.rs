@@ -181,7 +181,6 @@ impl Session {
         self.bring_charge(key, effects.charge_bytes, effects.tickets);
         self.bring_peak(key, effects.peak);
         self.set_replay(key, effects.replay);
-        let (here, may_retreat) = (self.seat.node, !self.hosted(key.job).retreat.is_empty());
         let thread = self.thread(key);
         let commit = thread.custody.land();
         let (epoch, copy) = (thread.custody.epoch(), &mut thread.copy);
@@ -189,11 +188,7 @@ impl Session {
         copy.tracker.lock().unsaved = effects.unsaved;
         copy.saving.begin(effects.checkpoint_age);
         copy.saving.note_restore(effects.since_restore);
-        let is_far_from_its_checkpoint =
-            copy.warm_nodes().count() > 0 && copy.warm_nodes().all(|it| it != here);
-        if may_retreat && is_far_from_its_checkpoint && present.bytes() >= LARGE_BYTES {
-            copy.saving.want(false);
-        }
+        copy.saving.should_follow = effects.is_planned && present.bytes() >= LARGE_BYTES;
         copy.wishes.extents.told.clone_from(&copy.extents);
         let arrival = Arrival {
             serial: 0,
