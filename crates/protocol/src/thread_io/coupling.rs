@@ -191,6 +191,16 @@ impl ThreadIo {
         self.coupling.as_ref().map_or(Mode::Thread, |coupling| coupling.mode)
     }
 
+    /// Whether a sender that asks for a checkpoint will let go of its mail without one. One that is first to
+    /// hear that the job has joined asks only for an ack, and again until this rank has heard too.
+    pub(super) fn is_ack_enough_for(&self, sender: Option<Position>) -> bool {
+        match self.mode() {
+            Mode::Job => true,
+            Mode::Joining => sender.is_some_and(|it| it.mode == Mode::Job),
+            Mode::Thread | Mode::Leaving => false,
+        }
+    }
+
     pub(super) fn waits_for_rounds(&self) -> bool {
         self.coupling.as_ref().is_some_and(|coupling| coupling.waits_for_rounds)
     }
@@ -289,5 +299,44 @@ impl ThreadIo {
             coupling.told_want = true;
             fx.events.push(Event::WantRound { after: coupling.round });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::worker::Command;
+    use tidewater_model::{Epoch, ThreadId};
+
+    /// Delivers every packet, and fires every timer, for some seconds.
+    fn settle(ranks: &mut [ThreadIo], fx: &mut Effects) {
+        for _ in 0..400 {
+            for packet in std::mem::take(&mut fx.packets) {
+                ranks[packet.to.0 as usize].packet(packet, fx);
+            }
+            fx.now += Duration::from_millis(10);
+            ranks.iter_mut().for_each(|rank| rank.tick(fx));
+        }
+    }
+
+    #[test]
+    fn a_job_joins_with_no_checkpoint_though_a_sender_hears_of_it_before_its_receiver() {
+        let fx = &mut Effects::default();
+        let mut ranks = [0, 1].map(|id| ThreadIo::new(ThreadId(id), 2, None, Epoch(2), None, fx));
+        let mut job = Progress::default();
+        assert!(ranks[0].try_send(ThreadId(1), 0, b"edge", fx).is_ready());
+        settle(&mut ranks, fx);
+        assert!(ranks[1].try_receive(Some(ThreadId(0)), 0, None, fx).is_ready());
+        (job.mode, job.cut) = (Mode::Joining, 1);
+        ranks.iter_mut().for_each(|rank| rank.command(Command::Progress(job), fx));
+
+        (job.mode, job.committed_cut) = (Mode::Job, 1);
+        for rank in [0, 1] {
+            assert!(ranks[0].outbox.bytes() > 0);
+            ranks[rank].command(Command::Progress(job), fx);
+            settle(&mut ranks, fx);
+        }
+        assert!(!fx.events.iter().any(|it| matches!(it, Event::WantSave { .. })));
+        assert_eq!(ranks[0].outbox.bytes(), 0);
     }
 }

@@ -509,7 +509,7 @@ impl ThreadIo {
                 let is_held_up = offer.fragment.is_none() && io.is_held_up(post.now);
                 match io.inbox.offer(packet, offer, is_held_up, &mut post) {
                     Ok(None) => {}
-                    Ok(Some(_)) if io.mode() == Mode::Job => {}
+                    Ok(Some(_)) if io.is_ack_enough_for(head.position) => {}
                     Ok(Some(Haste::Eventually)) => {
                         io.saves.ask_by(fx.now + limits::linger(io.size_bytes));
                     }
