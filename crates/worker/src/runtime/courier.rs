@@ -264,6 +264,10 @@ impl Courier {
 
     fn publish_load(&mut self, id: ThreadId, seat: &mut Seat) {
         let (page, runnable) = (self.world.page, seat.wants_cpu());
+        let is_parked = seat.blocked && seat.thread().is_some_and(|it| it.is_parked());
+        if mem::replace(&mut seat.counted_parked, is_parked) != is_parked {
+            self.world.queue.count_parked(is_parked);
+        }
         if mem::replace(&mut seat.counted_runnable, runnable) != runnable {
             self.world.queue.count_runnable(runnable, self.fx.now);
             if !runnable {

@@ -4,6 +4,9 @@
 //! those that are merely ready, so one that mostly waits is served at once. Its slice is renewed
 //! only once the others have had theirs, so threads that keep waking each other starve nobody.
 //! Slices are longer while all the threads only compute, since each switch empties the core's caches.
+//!
+//! A *newcomer* has been moved here without all its pages, and has not run yet. None begins while a few threads
+//! wait for pages. Each would only stop and let the next begin, until they all queued for the disk together.
 
 use super::pacer::TICK;
 use super::poller::Poller;
@@ -29,6 +32,8 @@ const NAPPING_WAKINGS: u32 = 3;
 /// A thread that was cut short lets this many woken ones by. Where those never let up, it would
 /// otherwise wait until they had all used up their slices.
 const MOST_PASSING: u32 = 16;
+/// With this many threads for each runner waiting for pages, the disk has enough to do.
+const MOST_PARKED: usize = 2;
 
 /// One thread's use of its slice.
 #[derive(Default)]
@@ -40,12 +45,13 @@ pub struct Turn {
     wakings: u32,
     /// It has stopped only for a page, which says nothing of its habits.
     pub is_parked: bool,
+    is_newcomer: bool,
 }
 
 impl Turn {
-    /// For a thread that is to wait behind all that are ready.
-    pub fn used_up() -> Self {
-        Self { used: SLICE, renewed_at: u64::MAX, ..Self::default() }
+    /// It is to wait behind all that are ready.
+    pub fn of_newcomer() -> Self {
+        Self { used: SLICE, renewed_at: u64::MAX, is_newcomer: true, ..Self::default() }
     }
 }
 
@@ -66,6 +72,11 @@ struct Lines {
     /// How many have passed the first of those.
     passed: u32,
     ready: VecDeque<Arc<Slot>>,
+    /// Those of `ready` that are newcomers, in the same order, and whether they must stay there for now.
+    newcomers: VecDeque<Arc<Slot>>,
+    holds_newcomers: bool,
+    /// How many threads wait for pages.
+    parked: usize,
     /// Counts the slices that were used up.
     slices: u64,
     /// The count of waits when that last changed, and the value of `slices` from which they are long.
@@ -86,7 +97,11 @@ struct Handle {
 
 impl Lines {
     fn len(&self) -> usize {
-        self.woken.len() + self.cut_short.len() + self.ready.len()
+        self.woken.len() + self.cut_short.len() + self.ready.len() - self.held()
+    }
+
+    fn held(&self) -> usize {
+        if self.holds_newcomers { self.newcomers.len() } else { 0 }
     }
 
     fn pop(&mut self) -> Option<Arc<Slot>> {
@@ -95,7 +110,23 @@ impl Lines {
             return self.woken.pop_front();
         }
         self.passed = 0;
-        self.cut_short.pop_front().or_else(|| self.ready.pop_front())
+        self.cut_short.pop_front().or_else(|| self.pop_ready())
+    }
+
+    fn pop_ready(&mut self) -> Option<Arc<Slot>> {
+        let pairs = self.ready.iter().zip(&self.newcomers).take(self.held());
+        let passed_over = pairs.take_while(|(slot, newcomer)| Arc::ptr_eq(slot, newcomer)).count();
+        let slot = self.ready.remove(passed_over)?;
+        self.newcomers.pop_front_if(|newcomer| Arc::ptr_eq(newcomer, &slot));
+        Some(slot)
+    }
+
+    /// Returns how many newcomers are no longer held.
+    fn count_parked(&mut self, more: bool, runners: usize) -> usize {
+        let held = self.held();
+        self.parked = if more { self.parked + 1 } else { self.parked - 1 };
+        self.holds_newcomers = self.parked >= MOST_PARKED * runners;
+        held.saturating_sub(self.held())
     }
 
     /// `waits` counts the times that a thread has stopped to wait for another.
@@ -133,6 +164,7 @@ impl Lines {
         if turn.wakings >= NAPPING_WAKINGS {
             self.shorten_slices();
         }
+        self.newcomers.extend(turn.is_newcomer.then(|| slot.clone()));
         self.renew(turn);
         self.ready.push_back(slot);
     }
@@ -264,6 +296,12 @@ impl RunQueue {
         unsafe { libc::syscall(libc::SYS_tgkill, self.pid, kernel_id, INTERRUPT_SIGNAL) };
     }
 
+    /// Adds a thread to those that wait for pages, or takes one away.
+    pub fn count_parked(&self, more: bool) {
+        let freed = self.lines.lock().count_parked(more, self.runners.len());
+        self.find_runners(freed);
+    }
+
     /// Adds a thread to those that want a CPU, or takes one away.
     pub fn count_runnable(&self, more: bool, now: Duration) {
         let _one_at_a_time = self.lines.lock();
@@ -289,7 +327,7 @@ mod tests {
     #[test]
     fn an_arrival_waits_its_turn_and_its_waits_for_pages_do_not_shorten_slices() {
         let (mut lines, slot) = (Lines::default(), |id| Arc::new(Slot::new(ThreadId(id))));
-        let mut turn = Turn::used_up();
+        let mut turn = Turn::of_newcomer();
         lines.ready.push_back(slot(0));
         lines.push_woken(slot(1), &mut turn);
         assert_eq!([(); 2].map(|()| lines.pop().unwrap().id.0), [0, 1]);
@@ -299,6 +337,26 @@ mod tests {
         }
         lines.send_to_back(slot(1), &mut turn);
         assert_eq!(lines.slice(0, 1), LONG_SLICE);
+    }
+
+    #[test]
+    fn newcomers_keep_their_places_but_do_not_begin_while_the_disk_has_enough_to_do() {
+        let (mut lines, slot) = (Lines::default(), |id| Arc::new(Slot::new(ThreadId(id))));
+        let pop_all = |lines: &mut Lines| {
+            let count = lines.len();
+            let ids = Vec::from_iter(std::iter::from_fn(|| lines.pop()).map(|slot| slot.id.0));
+            assert_eq!(ids.len(), count);
+            ids
+        };
+        for id in 0..5 {
+            let mut turn = if id % 2 == 0 { Turn::of_newcomer() } else { Turn::default() };
+            lines.send_to_back(slot(id), &mut turn);
+        }
+        (0..MOST_PARKED).for_each(|_| assert_eq!(lines.count_parked(true, 1), 0));
+        assert_eq!(pop_all(&mut lines), [1, 3]);
+        lines.send_to_back(slot(1), &mut Turn::default());
+        assert_eq!(lines.count_parked(false, 1), 3);
+        assert_eq!(pop_all(&mut lines), [0, 2, 4, 1]);
     }
 
     #[test]

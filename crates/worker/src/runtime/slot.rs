@@ -93,6 +93,8 @@ pub struct Seat {
     /// It is in the run queue, though it may no longer want to run.
     pub queued: bool,
     pub turn: Turn,
+    /// The run queue counts it as waiting for pages.
+    pub counted_parked: bool,
     /// Rises each time that it blocks straight after waking another thread, and falls otherwise.
     pub handoffs: u8,
     pub timer: Option<Duration>,
@@ -284,7 +286,7 @@ impl Seat {
                     thread.io.land(epoch, replay, fx);
                     // Its pages can be loaded while those ahead of it run.
                     if is_planned && !missing.is_empty() && thread.is_computing() {
-                        self.turn = Turn::used_up();
+                        self.turn = Turn::of_newcomer();
                     }
                     Ok(thread)
                 });
