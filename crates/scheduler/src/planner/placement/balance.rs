@@ -199,7 +199,8 @@ impl Scale {
         // A borrower is where its checkpoints are, and stays unless its threads go on starving.
         let job = layout.job_of(lot);
         let is_anchored = !layout.homes[job.tenant].is_empty() && !self.is_firm;
-        let suffers = self.level(layout, from) > 1.0 + 3.0 * DEAD_BAND;
+        // The base includes jobs that have only just ended, and those take nothing from it.
+        let suffers = self.level(layout, from) - self.base > 1.0 + 3.0 * DEAD_BAND;
         lost_s >= pause_s(layout, lot) && (!is_anchored || (suffers && lost_s >= READING_S))
     }
 
@@ -369,5 +370,28 @@ pub fn fill(layout: &mut Layout) {
         let threads = ((cpus / layout.each[lot].demand) as u64).clamp(1, room(layout, lot, to));
         layout.send(lot, to, threads, "CPU stands idle on the other node");
         queue.extend((-queued(layout, to) > least_cpus).then_some(to));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::planner::survey::Lot;
+
+    /// The node has long been a little uneven, and jobs that were due over half of the cluster have just ended.
+    #[test]
+    fn a_packed_borrower_is_moved_for_the_load_beside_it_and_not_for_jobs_that_have_ended() {
+        let is_moved = |due: f64| {
+            let imbalance = Imbalance { uneven_s: 5.0, ..Imbalance::default() };
+            let site = || Site { cpus: 2.0, link_bytes_per_s: 1e8, imbalance, ..Site::default() };
+            let mut layout = Layout::default();
+            layout.survey.sites = vec![site(), site()];
+            layout.survey.jobs.push(Work::default());
+            layout.survey.lots.push(Lot::default());
+            layout.homes.push(vec![2.0, 1.0]);
+            layout.loads.push(Load { due, ..Load::default() });
+            Scale { is_firm: false, band: NARROW_BAND, base: 0.55 }.is_overdue(&layout, 0, 0, 1)
+        };
+        assert!(!is_moved(2.0) && is_moved(3.0));
     }
 }
