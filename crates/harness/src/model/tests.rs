@@ -58,14 +58,27 @@ fn a_warm_handover_sends_only_what_has_changed() {
     assert!(warm.handover_bytes_moved < warm.displaced_bytes / 2, "{warm:?}");
 }
 
+fn on_one_machine(scenario: &str, seed: u64) -> Figures {
+    let path = places::scenarios().join(format!("{scenario}.toml"));
+    let scenario = Scenario::parse(&std::fs::read_to_string(path).unwrap()).unwrap();
+    let hardware = hardware(&places::scenarios().join("hardware/one-machine.toml")).unwrap();
+    Figures::of(&run(&scenario, hardware, Conditions { seed, ..Conditions::default() }).unwrap())
+}
+
 #[test]
 fn a_borrower_of_large_hot_threads_has_its_share_back_as_fast_as_the_links_allow() {
-    let text = std::fs::read_to_string(places::scenarios().join("spike-hot.toml")).unwrap();
-    let hardware = hardware(&places::scenarios().join("hardware/one-machine.toml")).unwrap();
-    let trace = run(&Scenario::parse(&text).unwrap(), hardware, Conditions::default());
-    let figures = serde_json::to_value(Figures::of(&trace.unwrap())).unwrap();
+    let figures = serde_json::to_value(on_one_machine("spike-hot", 0)).unwrap();
     // Real nodes lose about 0.04 more than the model's do.
     assert!(figures["share_error"].as_f64().unwrap() < 0.06, "{figures}");
+}
+
+/// With these seeds threads once went cold: to a spare machine, or after a large one had strayed.
+#[test]
+fn a_borrower_on_whole_cores_goes_to_its_checkpoints_and_back() {
+    for seed in [77, 87, 115] {
+        let spike = on_one_machine("spike-cores", seed).spike;
+        assert!(spike.working_s.unwrap() <= 3.0 && spike.regrow_s.unwrap() <= 4.0, "{spike:?}");
+    }
 }
 
 #[test]

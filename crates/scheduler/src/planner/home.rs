@@ -13,8 +13,8 @@
 
 use super::survey::{Standing, Survey, Work};
 use crate::parameters::{
-    CONFIRM_S, DEAD_BAND, HORIZON_S, LAG_BOUND_S, MEMORY_S, READING_S, TOLERANCE, USABLE_MEMORY,
-    WIDTH, ratio, smooth,
+    CONFIRM_S, DEAD_BAND, HORIZON_S, LAG_BOUND_S, MANY_THREADS, MEMORY_S, READING_S, TOLERANCE,
+    USABLE_MEMORY, WIDTH, ratio, smooth,
 };
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -89,6 +89,8 @@ struct Draft {
     kept: Vec<usize>,
     booked_cpus: Vec<f64>,
     share_cpus: f64,
+    /// The threads that are under no order. Only their checkpoints are counted.
+    staying_threads: u64,
     bytes: f64,
     /// The time that all its threads would take to cross a link.
     crossing_s: f64,
@@ -183,13 +185,18 @@ fn wait_much(survey: &Survey) -> bool {
 
 /// Divides a share among the fewest of these machines' CPUs that hold it, with some to spare.
 pub fn narrow_layout(share_cpus: f64, machines_cpus: &[f64]) -> Vec<f64> {
+    taper(share_cpus, fewest(share_cpus, SPARE, machines_cpus))
+}
+
+/// The first of these machines' CPUs that hold a share, and this part of the last machine more.
+pub fn fewest(share_cpus: f64, spare: f64, machines_cpus: &[f64]) -> &[f64] {
     let mut sum = 0.0;
     let is_enough = |cpus: &f64| {
         sum += cpus;
-        sum >= share_cpus + SPARE * cpus
+        sum >= share_cpus + spare * cpus
     };
     let count = machines_cpus.iter().position(is_enough).map_or(machines_cpus.len(), |at| at + 1);
-    taper(share_cpus, &machines_cpus[..count])
+    &machines_cpus[..count]
 }
 
 /// Takes all of each machine but the last few, which are left at least a third full.
@@ -306,7 +313,11 @@ fn take_stock(survey: &Survey) -> (Vec<Machine>, Vec<Draft>) {
                 machines[at].free_cpus = (machines[at].free_cpus - due_cpus).max(0.0);
             }
         }
-        for &(site, count) in lot.warm.iter().filter(|_| lot.order.is_none()) {
+        if lot.order.is_some() {
+            continue;
+        }
+        draft.staying_threads += lot.threads;
+        for &(site, count) in &lot.warm {
             if let Some(at) = places[site] {
                 draft.holdings.entry(at).or_default().checkpoints += count;
             }
@@ -344,8 +355,8 @@ impl Draft {
     /// Starts from the order as it was. One that does not bind follows the tenant's threads. After a
     /// change of leader, the checkpoints show what the order was.
     fn adopt(&mut self, machines: &[Machine], home: &mut Home, is_fixed: bool) {
-        let sum = |of: fn(&Holding) -> u64| self.holdings.values().map(of).sum::<u64>();
-        home.is_warm = 2 * sum(|it| it.checkpoints) > sum(|it| it.threads);
+        let checkpoints: u64 = self.holdings.values().map(|it| it.checkpoints).sum();
+        home.is_warm = 2 * checkpoints > self.staying_threads;
         self.kept = home.machines.iter().filter_map(|&id| find(machines, id)).collect();
         if is_fixed {
             return;
@@ -390,11 +401,15 @@ impl Draft {
     }
 
     /// Gives up the last machines for as long as the rest would do. Once packed it takes a clear excess
-    /// to begin, so that a share on the edge does not flap.
+    /// to begin, so that a share on the edge does not flap. So it does to give up a machine on which many
+    /// other threads have their checkpoints, since those would all go cold.
     fn shrink(&mut self, machines: &[Machine], share_cpus: f64, is_packed: bool) {
         let (mut cpus, mut bytes) = self.total(machines);
         let mut spare = if is_packed { 2.0 * SPARE } else { SPARE };
-        while let Some(last) = self.kept.last().map(|&at| &machines[at]) {
+        while let Some((last, held)) = self.kept.last().map(|&at| (&machines[at], self.held(at))) {
+            if held.checkpoints as f64 >= MANY_THREADS {
+                spare = 2.0 * SPARE;
+            }
             (cpus, bytes) = (cpus - last.free_cpus, bytes - last.memory_bytes);
             if cpus < share_cpus + spare * last.cpus
                 || bytes * (USABLE_MEMORY - TOLERANCE) < self.bytes

@@ -10,10 +10,13 @@
 //! Nobody knows how far a tenant will have to shrink. The core is what it would keep if its
 //! greatest rival wanted everything, but from a third to a half of its share. That is right for any
 //! lesser shrink too, and degrades gently beyond.
+//!
+//! A handover lasts as long as the fullest link takes. So the machines of the core all take alike if the
+//! tenant has many threads on each, although it will have less of the last few machines' CPUs.
 
-use super::home::{Home, narrow_layout};
+use super::home::{Home, fewest, narrow_layout};
 use super::survey::{Site, Standing, Survey};
-use crate::parameters::{DEAD_BAND, HORIZON_S, TOLERANCE, ratio};
+use crate::parameters::{DEAD_BAND, HORIZON_S, MANY_THREADS, TOLERANCE, ratio};
 use crate::{Claim, MaxMin};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -65,7 +68,7 @@ impl Retreat {
         {
             self.machines.clone_from(&home.machines);
             self.foreseen_cpus = foreseen_cpus;
-            self.redraw(survey);
+            self.redraw(survey, tenant);
         }
     }
 
@@ -88,7 +91,7 @@ impl Retreat {
         }
     }
 
-    fn redraw(&mut self, survey: &Survey) {
+    fn redraw(&mut self, survey: &Survey, tenant: usize) {
         let mut by_machine: BTreeMap<u32, Vec<&Site>> = BTreeMap::new();
         for site in survey.sites.iter().filter(|site| !site.draining) {
             by_machine.entry(site.machine).or_default().push(site);
@@ -97,7 +100,12 @@ impl Retreat {
         let cpus = Vec::from_iter(
             machines.iter().map(|it| it.iter().map(|site| site.steady_cpus).sum::<f64>()),
         );
-        let mut booked = narrow_layout(self.foreseen_cpus, &cpus);
+        let jobs = survey.jobs.iter().filter(|job| job.tenant == tenant);
+        let threads: u64 = jobs.map(|job| job.threads).sum();
+        let mut booked = match threads as f64 >= MANY_THREADS * cpus.len() as f64 {
+            true => fewest(self.foreseen_cpus, 0.0, &cpus).to_vec(),
+            false => narrow_layout(self.foreseen_cpus, &cpus),
+        };
         booked.truncate(cpus.len().saturating_sub(1));
         // Each machine of the core is to take what it would book, less its own threads' part.
         let own_part = ratio(booked.iter().sum(), cpus.iter().sum());
@@ -115,7 +123,10 @@ impl Retreat {
         for (from, to) in
             [(core..cpus.len(), 0..core), (inner..core, 0..inner), (0..inner, inner..core)]
         {
-            self.aim(&sites(from), &sites(to));
+            // Growing back shuffles the outer machines, and that should move no copies.
+            let mut sources = sites(from);
+            sources.sort_by_key(|(site, _)| site.id);
+            self.aim(&sources, &sites(to));
         }
     }
 

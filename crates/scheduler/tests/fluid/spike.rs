@@ -138,6 +138,29 @@ fn a_warm_handover_beats_the_wire() {
     assert!(handover_s <= 0.35 * floor_s + 0.5 && regrow_s <= 1.5 * floor_s);
 }
 
+#[test]
+fn a_warm_handover_loads_the_links_of_the_fewest_machines_alike() {
+    let (Story { world, borrower, .. }, _) = settled_spike();
+    let fullest = world.counts(borrower).into_iter().max().unwrap();
+    assert!(fullest <= 1900 / 6, "\n{}", world.picture());
+}
+
+#[test]
+fn a_short_job_does_not_keep_a_spike_off_a_machine_that_the_borrower_leaves() {
+    let mut world = World::uniform(8, 1.5, &[2.0, 3.0, 1.0]);
+    let borrower = world.submit(BORROWER, 950, 8 * MB, Habit::Busy);
+    world.run(10.0);
+    world.checkpoint(borrower);
+    world.run(1.0);
+    let short = world.submit(SMALL.start, 1, MB, Habit::Busy);
+    world.run(0.1);
+    let node = world.nodes_of(short)[0];
+    let spike = [(); 12].map(|()| world.submit(SPIKER, 4, 8 * MB, Habit::Lockstep));
+    let there: usize = spike.iter().map(|&job| world.counts(job)[node.0 as usize]).sum();
+    assert!(there >= 8, "\n{}", world.picture());
+    world.run_until(1.5, |world| !world.nodes_of(borrower).contains(&node));
+}
+
 /// A warm borrower, ten seconds after the spike began.
 fn settled_spike() -> (Story, Vec<JobId>) {
     let mut story = Story::new(true);

@@ -93,7 +93,7 @@ pub fn pack(layout: &mut Layout, tenant: usize) {
     let gives = |site| !layout.is_at_home(tenant, site) || (has_grown && goal.excess(site) > 0.0);
     let gives = Vec::from_iter(layout.sites().map(gives));
     goal.call_off(layout, &gives);
-    goal.send_warm(layout, &gives);
+    goal.send_warm(layout, &gives, |_| true);
     goal.send_cold(layout, &gives);
 }
 
@@ -115,14 +115,15 @@ pub fn spread(layout: &mut Layout, tenant: usize) {
     if job.is_dwindling {
         return;
     }
-    let is_growing = job.is_growing;
+    // Reports are a moment behind the moves, and until then a large thread counts as one of the usual size.
+    let are_sizes_known = !(job.is_growing || job.is_disturbed);
     let open_cpus = |at| {
         layout.open_cpus(at).unwrap_or(0.0) * f64::from(layout.survey.sites[at].cpu.meets(job.need))
     };
     let parts = Vec::from_iter(layout.sites().map(open_cpus));
     let mut goal = Goal::new(layout, &own, |_| 1.0, &parts, SPREAD);
     if goal.is_met() {
-        if !is_growing && goal.wants.iter().any(|&threads| threads >= MANY_THREADS) {
+        if are_sizes_known && goal.wants.iter().any(|&threads| threads >= MANY_THREADS) {
             even_out_memory(layout, &own, &parts, goal);
         }
         return;
@@ -132,7 +133,12 @@ pub fn spread(layout: &mut Layout, tenant: usize) {
         goal.wants[site] = goal.wants[site].min(goal.has[site]);
     }
     goal.call_off(layout, &gives);
-    goal.send_warm(layout, &gives);
+    // If the way back restores the old layout, no other thread need move.
+    let is_refilled = goal.refilled();
+    goal.send_warm(layout, &gives, |to| is_refilled[to]);
+    if !goal.is_met() || !is_refilled.contains(&true) {
+        goal.send_warm(layout, &gives, |to| !is_refilled[to]);
+    }
     if !goal.is_met() {
         goal.send_cold(layout, &gives);
     }
@@ -259,25 +265,34 @@ impl Goal {
         }
     }
 
-    fn send_warm(&mut self, layout: &mut Layout, gives: &[bool]) {
+    /// Which sites have far less than they should.
+    fn refilled(&self) -> Vec<bool> {
+        self.has.iter().zip(&self.wants).map(|(has, wants)| *has < wants / 2.0).collect()
+    }
+
+    fn send_warm(&mut self, layout: &mut Layout, gives: &[bool], takes: impl Fn(usize) -> bool) {
         // Only a change of layout may use up the dead band. A correction that did would lead to another.
-        let is_refilled =
-            Vec::from_iter(self.has.iter().zip(&self.wants).map(|(has, wants)| *has < wants / 2.0));
+        let is_refilled = self.refilled();
         // One cold move costs as much as ten warm ones, so a packing may leave machines twice as uneven.
-        let packing_slack = 2.0 * DEAD_BAND * self.wants.iter().copied().fold(0.0, f64::max);
+        // One that the tenant shares may also take twice its part of many threads, so that all links carry alike.
+        let fullest = self.wants.iter().copied().fold(0.0, f64::max);
+        let packing_slack = |wants: f64| {
+            let shared = if wants >= MANY_THREADS { wants.min(fullest - wants) } else { 0.0 };
+            (2.0 * DEAD_BAND * fullest + shared).max(0.5)
+        };
         for (index, size) in self.lots.clone() {
             let from = layout.survey.lots[index].at;
             if !gives[from] {
                 continue;
             }
             for (to, warm) in layout.survey.lots[index].warm.clone() {
-                let slack = |site| match is_refilled[to] {
-                    _ if self.wants[from] == 0.0 => packing_slack.max(0.5),
+                let slack = |site: usize| match is_refilled[to] {
+                    _ if self.wants[from] == 0.0 => packing_slack(self.wants[site]),
                     true => self.slack(site),
                     false => 0.5,
                 };
                 let amount = (self.excess(from) + slack(from)).min(slack(to) - self.excess(to));
-                if !gives[to] && self.wants[to] > 0.0 && layout.may_move(index) {
+                if takes(to) && !gives[to] && self.wants[to] > 0.0 && layout.may_move(index) {
                     let threads =
                         warm.min((amount / size) as u64).min(self.most(layout, index, to));
                     self.send(layout, (index, size), to, threads);
