@@ -23,6 +23,8 @@ const MOST_FAILURES: usize = 64;
 pub struct Imbalance {
     overload_s: f64,
     uneven_s: f64,
+    /// Its threads have been due far more than it has.
+    crowded_s: f64,
     pub(super) idle_s: f64,
     /// The part of it that firm threads have lately taken.
     pub(super) usual_firm: f64,
@@ -67,6 +69,7 @@ impl Imbalance {
             it.overload_s = add(it.overload_s, firm_level - 1.0, firm.band);
             let off = if is_taken_up { due_level - 1.0 } else { (due_level - 1.0).abs() };
             it.uneven_s = add(it.uneven_s, f64::from(is_contended) * off, due.band);
+            it.crowded_s = add(it.crowded_s, due_level - due.base - 1.0, 3.0 * DEAD_BAND);
             smooth(&mut it.usual_firm, firm_level.min(1.0), elapsed_s, MEMORY_S);
         }
         Gaps::note(layout, elapsed_s);
@@ -199,9 +202,9 @@ impl Scale {
         // A borrower is where its checkpoints are, and stays unless its threads go on starving.
         let job = layout.job_of(lot);
         let is_anchored = !layout.homes[job.tenant].is_empty() && !self.is_firm;
-        // The base includes jobs that have only just ended, and those take nothing from it.
-        let suffers = self.level(layout, from) - self.base > 1.0 + 3.0 * DEAD_BAND;
-        lost_s >= pause_s(layout, lot) && (!is_anchored || (suffers && lost_s >= READING_S))
+        // While a rival's jobs are ending, their share seems for a moment to fall on what is left.
+        let suffers = layout.survey.sites[from].imbalance.crowded_s >= READING_S;
+        lost_s >= pause_s(layout, lot) && (!is_anchored || suffers)
     }
 
     fn batch(&self, layout: &Layout, index: usize) -> Option<Batch> {
@@ -380,18 +383,18 @@ mod tests {
 
     /// The node has long been a little uneven, and jobs that were due over half of the cluster have just ended.
     #[test]
-    fn a_packed_borrower_is_moved_for_the_load_beside_it_and_not_for_jobs_that_have_ended() {
-        let is_moved = |due: f64| {
-            let imbalance = Imbalance { uneven_s: 5.0, ..Imbalance::default() };
+    fn a_packed_borrower_is_moved_only_once_its_node_has_been_crowded_for_a_while() {
+        let is_moved = |crowded_s: f64| {
+            let imbalance = Imbalance { uneven_s: 5.0, crowded_s, ..Imbalance::default() };
             let site = || Site { cpus: 2.0, link_bytes_per_s: 1e8, imbalance, ..Site::default() };
             let mut layout = Layout::default();
             layout.survey.sites = vec![site(), site()];
             layout.survey.jobs.push(Work::default());
             layout.survey.lots.push(Lot::default());
             layout.homes.push(vec![2.0, 1.0]);
-            layout.loads.push(Load { due, ..Load::default() });
+            layout.loads.push(Load { due: 4.0, ..Load::default() });
             Scale { is_firm: false, band: NARROW_BAND, base: 0.55 }.is_overdue(&layout, 0, 0, 1)
         };
-        assert!(!is_moved(2.0) && is_moved(3.0));
+        assert!(!is_moved(0.1) && is_moved(READING_S));
     }
 }
