@@ -103,6 +103,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [What a move costs](cost-of-a-move.md) | Few, large packets and wake-ups; the link does not help a destination that lacks CPU. Lower priorities lost. |
 | [Preloading](preloading.md) | A warm thread's pages are read before its freeze, and only urgent moves land on a disk that is behind. |
 | [The page pipeline](page-pipeline.md) | Streams are tasks on one bounded pool, and a large thread is striped over cores. |
+| [Tracing a handover](tracing-a-handover.md) | One handover's timeline: links that carried unlike loads, needless checkpoints, and why threads went back cold. |
 | [Where the spike's CPU goes](overhead.md) | Fewer wake-ups for messages and logs, arrivals that wait for their turns, and hot pages left unprotected. |
 | [Huge pages](huge-pages.md) | Only dense spans are promoted, and writes are still tracked by small pages. |
 | [The crypto library](crypto-library.md) | aws-lc seals twice as fast as ring, and needs only gcc. |

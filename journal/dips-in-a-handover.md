@@ -53,7 +53,7 @@ Pacing left 4 to 5% of a node's own cores idle. A tenant that is nearly alone th
 
 One full `spike-cores` with every remedy had a `net_error` of 0.094, `working_s` 4.5 and `net_lapses` 0.047. An earlier run without them had 0.105, 6.8 and 0.28. Some of the first gain is
 accounting: such nodes now charge all timed checkpoint work to its tenant. But `regrow_s` rose from 3.0 to 21.9, since most threads went back cold, with 6.7 GiB. The cause
-was not traced. One run of 3c84cc3 had 12.4.
+was [traced later](tracing-a-handover.md). One run of 3c84cc3 had 12.4.
 
 ## What did not help random loads
 
