@@ -69,10 +69,19 @@ impl Imbalance {
             it.overload_s = add(it.overload_s, firm_level - 1.0, firm.band);
             let off = if is_taken_up { due_level - 1.0 } else { (due_level - 1.0).abs() };
             it.uneven_s = add(it.uneven_s, f64::from(is_contended) * off, due.band);
-            it.crowded_s = add(it.crowded_s, due_level - due.base - 1.0, 3.0 * DEAD_BAND);
+            it.note_crowding(due_level - due.base, elapsed_s);
             smooth(&mut it.usual_firm, firm_level.min(1.0), elapsed_s, MEMORY_S);
         }
         Gaps::note(layout, elapsed_s);
+    }
+
+    fn note_crowding(&mut self, level: f64, elapsed_s: f64) {
+        let off = level - 1.0;
+        self.crowded_s = if off > 3.0 * DEAD_BAND { self.crowded_s + off * elapsed_s } else { 0.0 };
+    }
+
+    fn has_been_crowded(&self) -> bool {
+        self.crowded_s >= READING_S
     }
 }
 
@@ -203,7 +212,7 @@ impl Scale {
         let job = layout.job_of(lot);
         let is_anchored = !layout.homes[job.tenant].is_empty() && !self.is_firm;
         // While a rival's jobs are ending, their share seems for a moment to fall on what is left.
-        let suffers = layout.survey.sites[from].imbalance.crowded_s >= READING_S;
+        let suffers = layout.survey.sites[from].imbalance.has_been_crowded();
         lost_s >= pause_s(layout, lot) && (!is_anchored || suffers)
     }
 
@@ -376,25 +385,12 @@ pub fn fill(layout: &mut Layout) {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::planner::survey::Lot;
-
-    /// The node has long been a little uneven, and jobs that were due over half of the cluster have just ended.
-    #[test]
-    fn a_packed_borrower_is_moved_only_once_its_node_has_been_crowded_for_a_while() {
-        let is_moved = |crowded_s: f64| {
-            let imbalance = Imbalance { uneven_s: 5.0, crowded_s, ..Imbalance::default() };
-            let site = || Site { cpus: 2.0, link_bytes_per_s: 1e8, imbalance, ..Site::default() };
-            let mut layout = Layout::default();
-            layout.survey.sites = vec![site(), site()];
-            layout.survey.jobs.push(Work::default());
-            layout.survey.lots.push(Lot::default());
-            layout.homes.push(vec![2.0, 1.0]);
-            layout.loads.push(Load { due: 4.0, ..Load::default() });
-            Scale { is_firm: false, band: NARROW_BAND, base: 0.55 }.is_overdue(&layout, 0, 0, 1)
-        };
-        assert!(!is_moved(0.1) && is_moved(READING_S));
-    }
+#[test]
+fn a_node_that_has_long_been_a_little_uneven_is_not_crowded_by_a_moments_load() {
+    let mut node = Imbalance { uneven_s: 18.0, ..Imbalance::default() };
+    node.note_crowding(1.3, 60.0);
+    node.note_crowding(3.0, 0.3);
+    assert!(!node.has_been_crowded());
+    node.note_crowding(1.5, 2.0);
+    assert!(node.has_been_crowded());
 }
