@@ -74,6 +74,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [Placement by rule](placement-by-rule.md) | Six rules with dead bands replace the objective and its search. |
 | [Placement beside jobs that wait](gaps-of-coupled-jobs.md) | A few free threads fill their gaps, and their ranks move together and seldom. |
 | [Accounts through faults](accounts-through-faults.md) | Lags are never paused, nodes carry unsaved use to the next leader, and there are no ceilings. |
+| [Weights in a recovery](weights-in-a-recovery.md) | CPU that stalled jobs leave goes by targets, lost ranks keep their demand, and nobody is owed an outage. |
 | [One planner](one-planner.md) | One account for each tenant, one objective and one search replace the rules of the next four entries. It still misses P4 on some loads. |
 | [Planning for what lasts](steady-planning.md) | Moves follow a job's usual demand and pay for their CPU, and weights keep shares on the nodes that are still serving. |
 | [Its earlier figures](one-planner-figures.md) | What the planner measured before it was steadied. |

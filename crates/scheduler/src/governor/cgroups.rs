@@ -43,10 +43,9 @@ impl Governor {
         let usages = Vec::from_iter(tenants.iter().map(usage));
         let weights = weighting.step(elapsed_s, self.cpus, &usages);
         // No weight can keep a core idle for a tenant that is away.
-        let keeps_room = self.expected.iter().any(|it| tenants.get(it).is_none_or(Vec::is_empty));
         for worker in self.workers.values_mut() {
             let is_inflated = weights[&worker.last.tenant].is_inflated;
-            worker.is_paced = keeps_room || is_inflated || !worker.last.is_in_cgroup;
+            worker.is_paced = self.keeps_room || is_inflated || !worker.last.is_in_cgroup;
         }
         if usages.iter().any(|it| it.is_hungry) {
             self.full_until = now + FULL_FOR;

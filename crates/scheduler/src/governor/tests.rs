@@ -317,9 +317,17 @@ fn a_worker_that_only_claims_to_be_waiting_slows_nobody() {
 fn an_expected_tenant_keeps_its_part_though_it_has_no_worker() {
     let mut node = Node::new(2.0, &[1.0, 3.0], &[(0, 9)]);
     node.governor.set_expected(vec![TenantId(1)]);
-    assert_near(&node.run(1000), &[0.55], 0.06);
+    assert_near(&node.run(1000), &[0.5], 0.01);
     node.governor.set_expected(Vec::new());
     assert!(node.run(1000)[0] > 1.9);
+}
+
+#[test]
+fn an_expected_tenant_keeps_its_whole_part_while_its_worker_restores_its_threads() {
+    let mut node = Node::new(3.0, &[1.0, 5.0], &[(0, 0), (1, 9)]);
+    node.governor.set_expected(vec![TenantId(0), TenantId(1)]);
+    node.run(3000);
+    assert_near(&node.run(1000), &[0.0, 2.5], 0.05);
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! Promise P4, and that keeping it does not keep threads on the move.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_fluid::{Habit, MB, Node, World};
-use tidewater_model::{NodeId, ThreadId, ThreadKey};
+use tidewater_model::{NodeId, TenantId, ThreadId, ThreadKey};
 use tidewater_protocol::wire::control::{JobLoad, Report};
 
 /// Stories that turn on chance are told this many times.
@@ -107,6 +108,20 @@ fn tenants_that_sleep_and_wake_get_their_share_while_awake() {
         }
         assert_fair(&format!("sleepers of {scale} s and up"), &world);
     }
+}
+
+#[test]
+fn a_sleeper_has_the_weight_for_its_share_beside_others_that_go_first() {
+    let mut world = World::uniform(1, 4.0, &[2.0, 4.0, 1.0]);
+    for (tenant, threads, habit) in
+        [(0, 1, Habit::Asleep), (1, 2, Habit::Busy), (2, 9, Habit::Busy)]
+    {
+        world.submit(tenant, threads, MB, habit);
+    }
+    world.run(5.0);
+    let weights = BTreeMap::from_iter(world.planner.weights(NodeId(0)));
+    let [sleeper, hungry] = [0, 2].map(|tenant| weights[&TenantId(tenant)]);
+    assert!(2.0 * sleeper / (sleeper + hungry) > 1.2, "{weights:?}");
 }
 
 #[test]

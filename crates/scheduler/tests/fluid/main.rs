@@ -8,5 +8,6 @@ mod gaps;
 mod machines;
 mod placing;
 mod readings;
+mod recovery;
 mod spike;
 mod talkers;
