@@ -5,11 +5,13 @@ kernel's counts. On four cores of its own a campaign seldom shows anything, so t
 
 ## Causes
 
-Each large error was one event of two to six seconds. Repayment cannot mend that, since the worst minute ends before it begins.
+Most large errors were one event of two to six seconds. Repayment cannot mend that, since the worst minute ends before it begins.
 
 - **A multiplier that was fitted to win a scrap won the whole node.** Stalled jobs seem to fill most nodes. A tenant that was missing from the
   only other one had its weight raised 28 to 45 times. The stalled jobs used nothing, so it took it all. Once the leader stalled just then, and the
   error was 15.6%. CPU that others leave is now divided among spread tenants by their targets, and so is all of a silent node.
+- **A node that had just joined had no weights.** After a blackout all nodes joined and were given threads, and the leader was killed 0.3 s later. For four
+  seconds the tenants had equal parts, and the error was 18.0%. That run had no log of plans, so the cause is inferred. Such a node is now sent the tenants' own weights.
 - **Lost ranks had no demand in the plan.** With five of six ranks lost, tenants of weights 1, 2 and 3 were sent equal weights.
 - **Tenants ceased to be spread as they came back.** They were presumed to be coupled, or their demand dipped, or a new leader did not yet believe it.
   A job now counts as coupled for this only once it has waited, and stays spread until its demand has halved.
@@ -25,12 +27,12 @@ tell what each remedy gains by itself.
 
 | step | worst share of each campaign, in per cent |
 |---|---|
-| before | BEFORE |
+| before | 3.6, 5.6, 6.0, 9.0 |
 | lost ranks have demand | 15.6 |
 | dues on what was served, no leak, and no presumed coupling | 4.2; and 2.7 to 7.8 in nine runs of a draft without the row above |
 | slack goes by targets, and a new leader waits | 1.3, 1.7, 2.3, 3.1, 4.1, 4.9 |
-| jobs stay spread | STAY |
-| silent nodes go by targets, and a lag shrinks with its share | FINAL |
+| jobs stay spread | 3.6, 4.5, 6.3 |
+| silent nodes go by targets, and a lag shrinks with its share | 3.5, 3.7, 4.6, 5.0, 6.2, 18.0 |
 
 ## Other loads
 
@@ -52,7 +54,7 @@ These are the misses among 120 loads on the model (`--fit 24,16`). Any change mo
 The common part must be kept, since it cancels the use that a report spreads over a nap's edge.
 
 A lag was bounded by twice the share, so that a dip forgave nothing. After a lasting fall that is six seconds, which is all that a minute allows. The first comers of
-`share-fifty` repaid that much, and were 10% short. FIFTY
+`share-fifty` repaid that much, and were 10% short. A lag now shrinks with a share that falls to under a quarter.
 
 **What is left.** In 22 of the 62 misses, the worst tenant was a light one that took what others could not use. But holding it back would mend only about four
 loads, since in the rest some other tenant is short too. Those that were traced were a matter of placement: two threads that go first on one small node,

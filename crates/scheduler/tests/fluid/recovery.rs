@@ -50,6 +50,15 @@ fn tenants_whose_ranks_are_all_lost_keep_their_parts() {
 }
 
 #[test]
+fn a_node_has_weights_before_any_plan_includes_it() {
+    let (mut world, _) = spinners(5);
+    world.lose(4);
+    world.run(1.0);
+    world.bring_back(4);
+    assert_divided_by_weight(&world, NodeId(4));
+}
+
+#[test]
 fn living_children_do_not_hide_lost_ranks() {
     let (mut world, [job, ..]) = spinners(5);
     world.lose(4);
