@@ -34,6 +34,8 @@ tell what each remedy gains by itself.
 | jobs stay spread | 3.6, 4.5, 6.3 |
 | silent nodes go by targets, and a lag shrinks with its share | 3.5, 3.7, 4.6, 5.0, 6.2, 18.0 |
 
+That last build had 1.2 to 1.5% on the suite's four fixed seeds, each on four cores of its own. The weights for a node that has just joined came after it.
+
 ## Other loads
 
 These are the misses among 120 loads on the model (`--fit 24,16`). Any change moves the count by about four.
@@ -54,7 +56,9 @@ These are the misses among 120 loads on the model (`--fit 24,16`). Any change mo
 The common part must be kept, since it cancels the use that a report spreads over a nap's edge.
 
 A lag was bounded by twice the share, so that a dip forgave nothing. After a lasting fall that is six seconds, which is all that a minute allows. The first comers of
-`share-fifty` repaid that much, and were 10% short. A lag now shrinks with a share that falls to under a quarter.
+`share-fifty` repaid that much, and were 10% short: 0.105 before, and 0.101 now that a lag shrinks with a share that falls to under a quarter. Cutting the bound to three
+seconds after such a fall left them 15% over, and was undone, though the last row of campaigns had it. Their excess is about twelve seconds, so it must be prevented.
+These are single runs of a debug build, cut to 68 s.
 
 **What is left.** In 22 of the 62 misses, the worst tenant was a light one that took what others could not use. But holding it back would mend only about four
 loads, since in the rest some other tenant is short too. Those that were traced were a matter of placement: two threads that go first on one small node,
