@@ -62,7 +62,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [Separate machines](fleet.md) | What 16 and 100 VMs showed that one machine had not, and a checkpoint carried from Intel to AMD. |
 | [Cells](cells.md) | Other controllers renew the leases of a large cluster, under warrants from the leader. |
 | [A thousand nodes, again](thousand-nodes.md) | Seven bottlenecks between no job finishing and all of them, and what is left. |
-| [Sixteen machines](sixteen-machines.md) | The spike on 16 VMs, and the target's bytes, where sleepers were moved without end and coupled jobs were scattered. |
+| [Sixteen machines](sixteen-machines.md) | The spike on 16 VMs, and the target's bytes, where coupled jobs were scattered and, on 200 machines, the leader was overwhelmed. |
 | [The leader's lock](the-leaders-lock.md) | The planner is lent out for each plan, and leases are renewed under a lock of their own. |
 
 ## The spike

@@ -92,3 +92,26 @@ Of 220 random loads on the model, the same 88 miss P4. Three changed, each for t
 
 **The question.** A tenth gives right answers and packs in seconds. Does one leader place, checkpoint and pack 1.6 TB on 600 nodes as it does a tenth of that, and are the answers right
 when a rack of 40 machines is lost at the peak? Only 200 machines hold those bytes.
+
+**It does not.** `spike-target` ran once (seed 654605038), with one controller on a VM of 8 cores, and the harness on another. The harness gave up after 566 s, so there are no figures.
+The rack was therefore never lost.
+
+| at, s | threads | moved so far | replicated | the borrower's CPUs, and nodes | the owner's CPUs |
+|---|---|---|---|---|---|
+| 50 | 72,490 | 22,207 | 0.4 TiB | 295 on 537 | |
+| 140 | 199,930 | 89,264 | 1.4 | 190 on 230 | |
+| 300 | 199,930 | 158,359 | 3.0 | 318 on 491 | |
+| 320 | 200,269 | 159,512 | 3.1 | 272 on 491 | 66, of 160 due |
+| 400 | 200,762 | 162,439 | 3.9 | 310 on 486 | 4, of 430 |
+
+No node lost its lease, and no job failed in the cluster. Of 2,136 jobs that were admitted, 281 succeeded, and none of those gave a wrong answer. The harness lost track of 209, since the API did not answer.
+The long jobs were cancelled, so their answers were not checked. Three things appeared, in this order. None is mended.
+
+1. **The warm-up never settled.** Each sleeping job is busy while it starts, with 3,540 threads at once. The borrower was pushed onto 230 nodes meanwhile, and was still being packed at 300 s, with
+   half the CPUs unused. 908 GiB moved before the owner came, which is three times the tenth's for each machine. Threads waited for memory 50,000 times.
+2. **Disks filled unevenly.** Each began with about 24 GB free. The median ended with 12, but about 30 machines were full, and they refused over 100,000 checkpoints. At 510 s, 4,422 threads lacked a copy.
+3. **Short jobs overwhelmed the leader.** From 300 s they come at 16 a second, and only about 3 a second ended. Its main thread was always busy, the API had about 1,000 threads, and requests went unanswered for
+   20 to 57 s. It was idle again once the jobs had been cancelled. It was not profiled in time. By our reading, placing any job surveys every job on every node, and jobs that pile up make each survey and each
+   listing slower. The harness's own polling is part of that load. `spike-1000` has only 50 jobs, and the tenth has a tenth of the rate on a tenth of the nodes, so neither shows it.
+
+The third can be looked for on one machine, with 600 tiny nodes and that rate of jobs. Do that before borrowing 200 again.
