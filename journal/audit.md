@@ -1,6 +1,6 @@
 # The independent audit
 
-Eighteen audits are recorded here; [the eighteenth](#an-eighteenth-independent-audit) is the latest. No answer was wrong under its faults. It found six bugs, one of which lost files.
+Nineteen audits are recorded here; [the nineteenth](#a-nineteenth-independent-audit) is the latest. No answer was wrong under its faults. It found that `MPI_Bsend_init` could exhaust a rank's memory.
 Older entries call a finding open as of their own time. [CHECKLIST.md](../tests/audit/CHECKLIST.md) has the list of promises, with the latest verdicts.
 
 The first auditor wrote none of Tidewater and read none of its code, tests or journal: only the design, the
@@ -901,3 +901,36 @@ A folder of Python modules with no `__init__.py` is still not shipped, so a scri
 | three tests of programs that are not PIEs | As strict for those that are linked too low, which alone are still refused. |
 
 **Checked,** some only in part: rows 1 to 3, 8 to 11, 15, 20, 21, 28, 29, 33, 44, 48, 58, 67, 76, 92, 94 to 100, 105, 107, 109, 115 and 119 to 127.
+
+## A nineteenth independent audit
+
+A nineteenth auditor, who had written none of Tidewater, aimed for a quarter of an hour at 8e1857e3: the last audit's own fixes, programs at fixed addresses, the new MPI calls and the planner's changes.
+It had four cores and a tmpfs, so it says nothing about shares or losses of power. It only read the SDK's change. The drivers of these loads are not in the repository.
+
+| load | met | result |
+|---|---|---|
+| `shift.c` under `record.py`, as a PIE and linked with `-static`, with heaps of up to 80 MiB; and three of the storms | crashes, pauses, lost disks, drains, moves and cancels | no violation |
+| a borrower with threads of 70 MiB, which the planner moved for five spikes | crashes and pauses | every page was right |
+| ten coupled jobs on 16 nodes, which were given nodes of their own | 7 crashes of nodes, the controller or both; 2 drains | all ended rightly |
+| 15,000 small files, a third of them empty, published to S3 and a folder | 28 crashes and pauses | all right, with no litter in the folder |
+| 7,504 results of the new MPI calls on random groups and datatypes | moves, and kills of single processes | as Open MPI's, but for 42 long `Bsend_init` messages that were started again. One was worked out by hand, and Open MPI's was wrong. |
+| 18 Python scripts with threads, pools, subprocesses and packages | no fault | 14 as native runs. Two need sockets, and two a folder with no `__init__.py`. |
+| quotas, drains, SIGTERM and a cancel, with a process for each thread | kills of single processes | exactly the quota, and no process left |
+
+No log had a panic or a worker's complaint.
+
+### Findings
+
+93. **A rank that only sends by `MPI_Bsend_init` runs out of memory.** `MPI_Start` skipped the step in which `MPI_Bsend` answers its receivers and waits for room, so every copy was kept.
+94. **A job at the limit on processes is told to free memory.** With 1,024 descriptors, three nodes held 96 of 110 ranks, and the reason named only memory and mappings. This one is open.
+
+### Tests that their authors had changed
+
+| test | verdict |
+|---|---|
+| `queue/many-trivial-tasks.py` | Its bounds and load are the same, but it now runs beside no busy writer, which makes them easier to meet. It injects no fault, and no document promises that rate on a busy disk. |
+| the governor's test of an expected tenant, `stores/genome-example.py` | Stricter. |
+| the tests of shared folders, of the worker's memory, and of `spike-hot` on the model | As strict. Only their calls changed. |
+| the harness's borrowers | A tenant whose lasting threads only sleep no longer counts as one, which can shorten a handover's figure. |
+
+**Checked,** some only in part: rows 1 to 3, 5, 8 to 11, 15, 20, 21, 23, 27, 29, 33, 39, 100, 102, 107, 119 and 126 to 128.
