@@ -163,6 +163,12 @@ impl Engine {
         request
     }
 
+    /// The length of its message, if it is a buffered send.
+    pub fn buffered_len(&mut self, request: i32) -> Option<usize> {
+        let transfer = &self.requests.get(request).transfer;
+        (transfer.mode == Mode::Buffered).then(|| transfer.buffer.len())
+    }
+
     pub fn start(&mut self, request: i32) {
         self.requests.get(request).phase = Phase::Pending;
         let Transfer { mode, peer, envelope, .. } = self.requests.get(request).transfer.clone();

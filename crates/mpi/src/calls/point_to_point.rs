@@ -17,11 +17,21 @@ fn begin(transfer: Transfer) -> MPI_Request {
 }
 
 /// A program has no more buffered than it has attached, so only one that counts on its receivers' speed waits.
-fn begin_buffered(transfer: Transfer) -> MPI_Request {
+fn await_buffer_room(len: usize) {
     let attached_bytes = ATTACHED.with(|&mut (_, size)| size.max(0) as usize);
-    let spare_bytes = attached_bytes.saturating_sub(transfer.buffer.len());
-    ENGINE.with(|engine| engine.advance_buffered_sends(spare_bytes));
+    ENGINE.with(|engine| engine.advance_buffered_sends(attached_bytes.saturating_sub(len)));
+}
+
+fn begin_buffered(transfer: Transfer) -> MPI_Request {
+    await_buffer_room(transfer.buffer.len());
     begin(transfer)
+}
+
+fn start_persistent(request: MPI_Request) {
+    if let Some(len) = ENGINE.with(|engine| engine.buffered_len(request)) {
+        await_buffer_room(len);
+    }
+    ENGINE.with(|engine| engine.start(request));
 }
 
 fn finish(mut request: MPI_Request) -> Status {
@@ -155,11 +165,11 @@ calls! {
     }
 
     fn MPI_Start as mpi_start_(request: *mut MPI_Request) {
-        ENGINE.with(|engine| engine.start(*request));
+        start_persistent(*request);
     }
 
     fn MPI_Startall as mpi_startall_(count: int, requests: *mut MPI_Request) {
-        ENGINE.with(|engine| array(requests, length(count)).iter().for_each(|&it| engine.start(it)));
+        array(requests, length(count)).iter().copied().for_each(start_persistent);
     }
 
     fn MPI_Sendrecv as mpi_sendrecv_(
