@@ -115,7 +115,7 @@ pub struct Args {
     label: bool,
     #[command(flatten)]
     batch: crate::batch::Args,
-    /// An x86-64 Linux PIE or a script, by path or on PATH; its interpreter and libraries go with it
+    /// An x86-64 Linux executable or a script, by path or on PATH; its interpreter and libraries go with it
     program: PathBuf,
     /// The program's arguments, after `--`
     args: Vec<String>,
