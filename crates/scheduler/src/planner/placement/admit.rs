@@ -21,8 +21,9 @@ pub enum Wait {
     NoNode { up: usize },
     #[error(
         "{threads} threads need {each} each, and the nodes have room for only {fit} (each takes \
-         {MOST_THREADS_OF_A_JOB} of a job at most, and no more than its vm.max_map_count allows); it \
-         goes on when memory is freed (see `tidewater jobs`) or a node is added"
+         {MOST_THREADS_OF_A_JOB} of a job at most, and no more than its vm.max_map_count allows, or 512 \
+         if the program is at a fixed address, and fewer if it may open few files); it \
+         goes on when memory is freed (see `tidewater jobs`), threads end or a node is added"
     )]
     NoMemory { threads: u64, each: Size, fit: u64 },
     #[error("other large jobs are arriving, and it is placed with them within two seconds")]
