@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Python runs the script and the modules that it would natively, though an input has the same base name, or the script was saved on Windows."""
+"""Python runs the script and the modules that it would natively, though an input has the same base name, a package has no `__init__.py`, or the script was saved on Windows."""
 from stock_rig import SCRATCH, Cluster, debians_python, expect, native, verdict
 
 python = debians_python()
@@ -8,6 +8,7 @@ FILES = {
     "helper.py": "AGE = 'new'",
     "old/run.py": "import helper; print('old', helper.AGE)",
     "old/helper.py": "AGE = 'old'",
+    "optional.py": "try:\n    from old.helper import AGE\nexcept ImportError:\n    AGE = None\nprint(AGE)",
     "from windows.py": "\ufeffimport os, \\\r\n    helper\r\nprint(helper.AGE)\r\n",
 }
 (SCRATCH / "old").mkdir()
@@ -16,4 +17,5 @@ for name, text in FILES.items():
 with Cluster() as cluster:
     for given, script in ("old/run.py", "run.py"), ("old/helper.py", "run.py"), ("./old/run.py", "old/run.py"), ("old", "from windows.py"):
         expect(cluster, ["--input", given, python, "--", script], 0, native(python, "-B", script))
+    expect(cluster, [python, "--", "optional.py"], 0, "old\n")
 verdict(True, "each script gave a native run's output")

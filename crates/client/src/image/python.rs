@@ -101,7 +101,8 @@ fn with_neighbours(script: &Path) -> BTreeSet<PathBuf> {
             {
                 let package = script.with_file_name(name);
                 unread.extend(Some(package.with_extension("py")).filter(|it| it.is_file()));
-                unread.extend(Some(package).filter(|it| it.join("__init__.py").is_file()));
+                // A package needs no `__init__.py`.
+                unread.extend(Some(package).filter(|it| it.is_dir() && !sources(it).is_empty()));
             }
         }
     }
