@@ -1,6 +1,6 @@
 # Past results
 
-This is every run up to `7a560f1`, against the targets of its day. [docs/RESULTS.md](../docs/RESULTS.md) has the current figures.
+This is every run up to `7a560f1`, and some later ones, each against the targets of its day. [docs/RESULTS.md](../docs/RESULTS.md) has the current figures.
 [MEASURING.md](../scenarios/MEASURING.md) defines the figures; times are in seconds.
 None of these runs gave a wrong answer; [the known issues](../docs/KNOWN-ISSUES.md) list the ways in which one can.
 
@@ -9,6 +9,37 @@ None of these runs gave a wrong answer; [the known issues](../docs/KNOWN-ISSUES.
 - It keeps P4 among threads that run free, and through most fault campaigns on a machine that is not crowded.
 - **It is worse than the first planner** at [the full `spike`](#after-the-fixes-for-correctness), whose handover took 17 to 59 s in the last runs, against 5 to 52, and whose pauses are over ten times as long, at 100 small nodes, and at 1,000, which [it cannot run on one machine](past-scale-runs.md#with-the-present-scheduler).
 - No real scenario has had the five runs that its targets ask for.
+
+## The spike at 8e1857e
+
+`3c84cc3` (old) and `8e1857e` (new) ran in turn, each with its own harness and new seeds, on a VM of 32 AMD cores that ran nothing else. 80 GiB of its memory was touched first.
+Its host was busy: on a quiet one the cores wait for 1 or 2 s in a run. The last column is what was published before, from three runs on another VM. Missed targets are in bold.
+
+| | old 1 | old 2 | old 3 | new 1 | new 2 | new 3 | published before |
+|---|---|---|---|---|---|---|---|
+| seed | 130106474 | 695526086 | 3801419389 | 830795917 | 2000336769 | 3372940209 | |
+| seconds for which the cores waited for the host | 19 | 269 | 24 | 74 | 25 | 136 | |
+| `share_first_s` | **2.00** | **2.45** | 0.30 | 0.25 | 0.25 | 0.30 | 0.25 |
+| `packed_s` | 1.91 | 2.47 | 2.41 | 2.03 | 1.92 | 1.98 | 1.9 to 3.5 |
+| `working_s` | 9.56 | 14.42 | 3.71 | 2.03 | 1.92 | 2.18 | |
+| `net_handover_s` | **35.8** | **59.6** | **3.71** | **44.3** | 1.92 | **32.9** | **3.3 to 4.9** |
+| `handover_s` | 58.5 | 59.95 | 59.35 | 47.7 | 44.45 | 59.1 | 3.3 to 54 |
+| `net_lapses` | 0.003 | 0.129 | 0.035 | 0.018 | 0.015 | 0.023 | |
+| `regrow_s` | **4.06** | **9.07** | **4.66** | 1.96 | 2.12 | 2.18 | **2.5 to 4.7** |
+| `net_error` | **0.084** | **0.111** | **0.091** | **0.052** | **0.058** | **0.072** | **0.058 to 0.066** |
+| `fair_error` | 0.090 | **0.149** | 0.091 | 0.068 | 0.058 | 0.072 | 0.059 to 0.066 |
+| `idle` | 0.025 | 0.057 | 0.023 | 0.014 | 0.010 | 0.017 | |
+| `overhead` | **0.114** | **0.121** | **0.115** | **0.087** | **0.085** | **0.091** | **0.085 to 0.091** |
+| `useful_work` | **0.775** | **0.628** | **0.717** | **0.795** | **0.795** | **0.786** | **0.73 to 0.78** |
+| `moves_per_thread` | 1.16 | 1.15 | 1.09 | 1.09 | 1.08 | 1.09 | 1.11 to 1.14 |
+| `pause_p99_ms` | **1,396** | **873** | **1,508** | **311** | **192** | **306** | **180 to 280** |
+| `pause_max_ms` | 1,858 | 1,412 | 2,270 | 898 | 376 | 1,249 | |
+| `bystander_p99_ms` | 4.2 | 5.8 | 4.6 | 4.4 | 2.8 | 3.8 | |
+
+No answer was wrong, and no lease lapsed. The second old run failed, since it broke P4, but it also had the busiest host.
+
+Every new run beats every old one in `working_s`, `regrow_s`, both errors, `idle`, `overhead`, `useful_work` and the pauses. The ranges of `packed_s` and of the handover overlap, so no gain is claimed there.
+One late lapse of a quarter of a second makes a handover long. The host may have caused those, but they were not traced, and the first old run had one with the least waiting of all.
 
 ## The spike at 7a560f1
 
