@@ -41,6 +41,23 @@ No answer was wrong, and no lease lapsed. The second old run failed, since it br
 Every new run beats every old one in `working_s`, `regrow_s`, both errors, `idle`, `overhead`, `useful_work` and the pauses. The ranges of `packed_s` and of the handover overlap, so no gain is claimed there.
 One late lapse of a quarter of a second makes a handover long. The host may have caused those, but they were not traced, and the first old run had one with the least waiting of all.
 
+### `spike-cores` at 93e6371
+
+One run for each column, on 32 cores. The first two are of [earlier versions](tracing-a-handover.md#spike-cores). In the last, with seed 2625776905, the cores waited 596 s for the host in 354 s, and the run failed for P4.
+The old version did not run beside it, so this cannot tell a busy host from a regression. No answer was wrong.
+
+| | earlier, idle host | earlier, busy host and slow disk | `93e6371`, busy host |
+|---|---|---|---|
+| `net_error` | 0.080 | **0.13** | **0.170** |
+| `share_first_s`, `packed_s` | | | **3.5**, 3.3 |
+| `working_s` | 2.5 | 2.2 | **16.7** |
+| `net_handover_s` | | | **59** |
+| `net_lapses` | **0.041** | | **0.296** |
+| `regrow_s` | **10** | 2.6 | 2.4 |
+| `pause_p99_ms` | **140** | **8,000** | **9,083** |
+| `overhead` | **0.061** | | **0.099** |
+| `useful_work` | 0.89 | | **0.727** |
+
 ## The spike at 7a560f1
 
 These runs had an idle VM with 32 AMD cores.

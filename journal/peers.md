@@ -1,6 +1,42 @@
 # Beside Open MPI, Ray and Slurm's preemption
 
-`cargo xtask bench peers` repeats all of this. The figures are from one otherwise idle virtual machine of 8 cores
+`cargo xtask bench peers` repeats all of this.
+
+## At 93e6371
+
+These had a VM of 32 AMD cores that ran nothing else. Its cores waited 56 s for the host in the solvers' 441 s, and under 4 s in each other part.
+Times are medians of three runs, in turn with Open MPI's over TCP, and every answer was Open MPI's. Missed targets are in bold.
+
+| µs | Tidewater | Open MPI | ratio | worst pair | target | published before |
+|---|---|---|---|---|---|---|
+| round trip, 8 bytes | 35.4 | 15.0 | **2.37** | **2.70** | 2 | 1.4, and **2.02** at worst |
+| from any source | 27.7 | 15.9 | 1.75 | 1.97 | 2 | |
+| with a clock read | 30.0 | 17.4 | 1.73 | **2.24** | 2 | |
+| `solver-4`, plain | 4,956 | 4,971 | 1.00 | 1.05 | 1.15 | 1.14 to **1.17** for the three |
+| timed | 4,281 | 3,872 | 1.11 | 1.11 | 1.15 | |
+| wide | 5,932 | 4,228 | **1.40** | **1.40** | 1.15 | |
+| `solver-16`, plain | 6,049 | 4,673 | **1.29** | **1.37** | 1.1 | **1.21 to 1.45** for the three |
+| timed | 5,730 | 4,628 | **1.24** | **1.24** | 1.1 | |
+| wide | 7,523 | 5,098 | **1.48** | **1.51** | 1.1 | |
+| `seismic-4` | 1,116 | 1,089 | 1.03 | 1.05 | 1.15 | **1.27** |
+
+The short round trip and the wide solver at 4 ranks are worse than was published. No old version ran beside them, and neither was traced.
+`peers-ping-pong` was given 300 s, which ran out while Open MPI made trips of 1 MiB, so those have no new figure. `peers-criu` did not run, since Debian's CRIU 3.17.1 fails `criu check` on that kernel.
+Alone, in `micro-moves`, cold moves of 64 KiB, 8 MiB and 500 MiB took 19.5, 29.7 and 196 ms, with pauses of 2.9, 2.2 and 15.7 ms. Plain TCP copies took 0.27, 9.9 and 653 ms.
+
+One run of [Slurm's two choices](#slurms-two-choices-each-wins-one-column), made with signals:
+
+| | time to share | nodes whose memory is freed | useful work |
+|---|---|---|---|
+| suspend in place | 0.254 s | 0 of 4 | 0.983 |
+| kill and requeue | 0.253 s | 4, within 0.253 s | 0.798 |
+| Tidewater | 0.266 s | **0 of 4** | 0.924 |
+
+Tidewater now does more useful work than killing, but **no longer frees the nodes within the 9 s,** where it used to free all four in 5 s. That was not traced.
+
+## The earlier runs
+
+The rest of this page is from one otherwise idle virtual machine of 8 cores
 (AMD EPYC), whose host was shared. Each is the median of three runs, in turn with the peer's. The first
 version of this page, from a 32-core machine at load averages of 50 to 300, is under "first" where it differs much.
 
