@@ -58,6 +58,21 @@ The old version did not run beside it, so this cannot tell a busy host from a re
 | `overhead` | **0.061** | | **0.099** |
 | `useful_work` | 0.89 | | **0.727** |
 
+### `spike-1000` at 93e6371
+
+One run each, on different VMs of 32 cores. The new one had seed 2497483892, and its cores waited 7 s for the host. No answer was wrong and no lease lapsed. Both fail, since `regrow_s` is missing.
+
+| | published before | `93e6371` |
+|---|---|---|
+| `net_error` | 0.053 | 0.054 |
+| the owner has its share | 2.9 | 0.59 at first, and 3.2 for good |
+| `packed_s` | **19** | **17** |
+| `running_s` | **84** | **63** |
+| `longest_decision_ms` | **211** | **194** |
+| `moves_per_thread` | 0.43 | 0.48 |
+| `steady_moves` | | 16,645 |
+| `pause_p99_ms` | | 1,852 |
+
 ## The spike at 7a560f1
 
 These runs had an idle VM with 32 AMD cores.

@@ -19,6 +19,7 @@ Times are medians of three runs, in turn with Open MPI's over TCP, and every ans
 | timed | 5,730 | 4,628 | **1.24** | **1.24** | 1.1 | |
 | wide | 7,523 | 5,098 | **1.48** | **1.51** | 1.1 | |
 | `seismic-4` | 1,116 | 1,089 | 1.03 | 1.05 | 1.15 | **1.27** |
+| `seismic-16`, on another such VM | 2,102 | 1,614 | **1.30** | **1.38** | 1.15 | **1.25** |
 
 The short round trip and the wide solver at 4 ranks are worse than was published. No old version ran beside them, and neither was traced.
 `peers-ping-pong` was given 300 s, which ran out while Open MPI made trips of 1 MiB, so those have no new figure. `peers-criu` did not run, since Debian's CRIU 3.17.1 fails `criu check` on that kernel.
