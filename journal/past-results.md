@@ -73,6 +73,35 @@ One run each, on different VMs of 32 cores. The new one had seed 2497483892, and
 | `steady_moves` | | 16,645 |
 | `pause_p99_ms` | | 1,852 |
 
+## Random loads at 8e1857e
+
+These are all the runs, on new seeds. Three ran at a time beside the soak, each on 8 or 12 cores of its own, with its disks in memory. The harness called
+the machine crowded in each. No answer was wrong. Whole cores are judged by `net_error`, and the others by `fair_error`.
+
+| load | seed | `fair_error` | `net_error` | `idle` | crashes |
+|---|---|---|---|---|---|
+| `random-farms --fit 6,8` | 165973706 | 0.099 | 0.099 | 0.042 | 0 |
+| `random-farms --fit 6,8` | 314747083 | 0.153 | 0.153 | 0.033 | 0 |
+| `random-farms --fit 6,8` | 411887306 | 0.375 | 0.241 | 0.028 | 1 |
+| `random-farms --fit 6,8` | 72671299 | 0.053 | 0.050 | 0.010 | 0 |
+| `random-farms --fit 6,8` | 820497786 | 0.191 | 0.191 | 0.043 | 0 |
+| `random-farms --whole-cores --fit 9,8` | 329620510 | 0.111 | 0.085 | 0.013 | 0 |
+| `random-farms --whole-cores --fit 9,8` | 854426191 | 0.186 | 0.121 | 0.024 | 0 |
+| `random --fit 6,8` | 299654337 | 0.805 | 0.805 | 0.015 | 0 |
+| `random --fit 6,8` | 316771192 | 0.269 | 0.268 | 0.050 | 1 |
+| `random --fit 6,8` | 400970213 | 0.129 | 0.129 | 0.024 | 0 |
+| `random --fit 6,8` | 427613251 | 0.220 | 0.213 | 0.042 | 0 |
+| `random --fit 6,8` | 472360682 | 0.333 | 0.315 | 0.042 | 2 |
+| `random --fit 6,8` | 783578610 | 0.041 | 0.041 | 0.025 | 0 |
+| `random --fit 6,8` | 847190401 | 0.032 | 0.032 | 0.009 | 0 |
+| `random --whole-cores --fit 9,8` | 479099594 | 0.147 | 0.114 | 0.032 | 3 |
+| `random --whole-cores --fit 9,8` | 698479612 | 0.125 | 0.141 | 0.005 | 1 |
+| `random --whole-cores --fit 9,8` | 899687673 | 0.069 | 0.069 | 0.012 | 0 |
+| `random --whole-cores --fit 9,8` | 948368484 | 0.048 | 0.040 | 0.015 | 1 |
+
+In 299654337 a tenant's one thread, of 100 MB, was due a CPU and had 0.2 from start to end. We suspect that the large nodes' memory was full, and that no rule
+makes room for the sake of CPU. 4794350c had 0.83 on that seed.
+
 ## The spike at 7a560f1
 
 These runs had an idle VM with 32 AMD cores.
