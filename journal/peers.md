@@ -1,4 +1,4 @@
-# Beside Open MPI, Ray and Slurm's preemption
+# Beside Open MPI, Ray, CRIU and Slurm's preemption
 
 `cargo xtask bench peers` repeats all of this.
 
@@ -22,7 +22,7 @@ Times are medians of three runs, in turn with Open MPI's over TCP, and every ans
 | `seismic-16`, on another such VM | 2,102 | 1,614 | **1.30** | **1.38** | 1.15 | **1.25** |
 
 The short round trip and the wide solver at 4 ranks are worse than was published. No old version ran beside them, and neither was traced.
-`peers-ping-pong` was given 300 s, which ran out while Open MPI made trips of 1 MiB, so those have no new figure. `peers-criu` did not run, since Debian's CRIU 3.17.1 fails `criu check` on that kernel.
+`peers-ping-pong` was given 300 s, which ran out while Open MPI made trips of 1 MiB, so those have no new figure. Debian's CRIU 3.17.1 fails `criu check` on that kernel, so [`peers-criu`](../docs/RESULTS.md#beside-criu) ran on another VM, with a development version that follows 4.2.1.
 Alone, in `micro-moves`, cold moves of 64 KiB, 8 MiB and 500 MiB took 19.5, 29.7 and 196 ms, with pauses of 2.9, 2.2 and 15.7 ms. Plain TCP copies took 0.27, 9.9 and 653 ms.
 
 One run of [Slurm's two choices](#slurms-two-choices-each-wins-one-column), made with signals:
