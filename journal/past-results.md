@@ -102,6 +102,11 @@ the machine crowded in each. No answer was wrong. Whole cores are judged by `net
 In 299654337 a tenant's one thread, of 100 MB, was due a CPU and had 0.2 from start to end. We suspect that the large nodes' memory was full, and that no rule
 makes room for the sake of CPU. 4794350c had 0.83 on that seed.
 
+7a560f1 then ran four of the worst seeds once each, by the same judge, and missed on all four. It had 0.28 on 299654337, 0.11 on 316771192, 0.23 on 472360682 and 0.30 on 427613251.
+So its planner did better on three, though these seeds were chosen for being bad for the new one.
+
+In one run each of `peers-slurm` on eight cores, 7a560f1 freed all four nodes, 3c84cc3 none, 4794350c two and 187a15b2 none.
+
 ## The spike at 7a560f1
 
 These runs had an idle VM with 32 AMD cores.
