@@ -20,7 +20,7 @@ use tidewater_protocol::directory::{Outcome, Undelivered};
 
 /// The version of the catalog, and of the output that it lists. A release that extends either raises
 /// it, so that no earlier one leads from it again.
-pub const FORMAT: u32 = 15;
+pub const FORMAT: u32 = 16;
 /// That of the first release.
 pub const OLDEST_FORMAT: u32 = 14;
 

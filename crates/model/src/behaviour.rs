@@ -7,7 +7,7 @@
 //! ```
 //! # use tidewater_model::Behaviour;
 //! # let behaviour = Behaviour::CURRENT;
-//! if behaviour >= Behaviour::V2 { /* the new answer */ }
+//! if behaviour >= Behaviour::V3 { /* the new answer */ }
 //! ```
 //!
 //! All the changes of one release share a level. What no replay repeats needs none.
@@ -21,10 +21,12 @@ pub enum Behaviour {
     /// Release 7a560f1, which recorded no level.
     #[default]
     V1,
+    /// Release 8d25f939.
     V2,
+    V3,
 }
 
 impl Behaviour {
     /// What new jobs are admitted under.
-    pub const CURRENT: Self = Self::V2;
+    pub const CURRENT: Self = Self::V3;
 }
