@@ -82,7 +82,7 @@ fn cases(cores: usize) -> Result<Vec<Step>> {
         let text = fs::read_to_string(root().join(&file))?;
         let is_marked = |mark| text.lines().any(|line| line == mark);
         let mut step = Step { limit: CASE_LIMIT, ..Step::new(name, python(file)) };
-        step.command.env("TIDEWATER", tidewater()?);
+        step.command.env("TIDEWATER", tidewater()?).env("PYTHONPATH", root().join("tests/cases"));
         step.kind = if is_marked("# Expected to fail.") { Kind::KnownCase } else { Kind::Case };
         if is_marked("# Runs alone.") {
             step.needs = Needs::alone_on(cores.clamp(4, 8));

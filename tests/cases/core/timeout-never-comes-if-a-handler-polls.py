@@ -1,0 +1,14 @@
+#!/usr/bin/env python3
+"""A C program waits up to 4 s for a message. Once a second, its handler for SIGALRM looks for a message on another port, without waiting.
+
+The receive should time out after about 4 s (N15). Instead it never does.
+With CONTROL=1 the handler does not look for a message."""
+# Expected to fail.
+import os
+from pathlib import Path
+from rig import Cluster, build, verdict
+
+program = build(Path(__file__).with_name("interrupted-receives.c"))
+with Cluster(nodes=2, cpus=1) as cluster:
+    status, out, err = cluster.call("run", program, "--", "tick" if os.environ.get("CONTROL") else "poll", limit=30)
+verdict(status == 0 and 3.9 < float(out) < 10, f"the receive should take 4 s; within 30 s the job's status was {status}, and its output {out + err!r}")
