@@ -216,6 +216,9 @@ impl Session {
             // A worker also dies to say that it has found damage in one of its files.
             let is_machines_fault = self.node.library.has_found_damage_lately()
                 || self.worker(job).is_some_and(|worker| worker.process.was_killed_from_outside());
+            if !is_machines_fault {
+                tracing::warn!(%job, "the worker of job {job} crashed, or broke its protocol");
+            }
             self.end_worker(job);
             self.fetch_files_again(job);
             self.lose_worker(job, "died", if is_machines_fault { Op::Killed } else { Op::Lost });

@@ -63,10 +63,12 @@ pub fn launch(program: &Path, ranks: u64, args: &[&str]) -> Launch {
 }
 
 /// A [`Cluster`] in a folder of its own. If the test fails, it shows the end of every log, how
-/// far the jobs had got, and why threads were moved.
+/// far the jobs had got, and why threads were moved. A panic in a member fails the test, and so does
+/// a worker's crash that it did not ask for.
 pub struct TestCluster {
     cluster: Cluster,
     dir: TempDir,
+    workers_may_crash: bool,
 }
 
 impl TestCluster {
@@ -82,7 +84,28 @@ impl TestCluster {
             (node.cpus, node.memory_bytes) = (1.0, 4 << 30);
         }
         adjust(&mut layout);
-        Self { cluster: Cluster::start(layout).unwrap(), dir }
+        Self { cluster: Cluster::start(layout).unwrap(), dir, workers_may_crash: false }
+    }
+
+    /// For a test that makes a worker crash.
+    pub fn letting_workers_crash(mut self) -> Self {
+        self.workers_may_crash = true;
+        self
+    }
+
+    /// The lines of the members' logs that tell of one.
+    fn crashes(&self) -> Vec<String> {
+        let is_crash = |line: &&str| {
+            line.contains("panicked at ")
+                || !self.workers_may_crash && line.contains("crashed, or broke its protocol")
+        };
+        let mut crashes = Vec::new();
+        for log in fs::read_dir(self.layout().dir.join("logs")).unwrap() {
+            let text = fs::read(log.unwrap().path()).unwrap();
+            crashes
+                .extend(String::from_utf8_lossy(&text).lines().filter(is_crash).map(String::from));
+        }
+        crashes
     }
 
     /// A path in the folder where commands run.
@@ -217,6 +240,9 @@ impl Drop for TestCluster {
             let decisions = client.decisions(0).unwrap_or_default();
             eprintln!("── the planner's last orders, newest first");
             decisions.iter().rev().take(25).for_each(|decision| eprintln!("{decision:?}"));
+        } else {
+            let crashes = self.crashes();
+            assert!(crashes.is_empty(), "recovery hid these crashes: {crashes:#?}");
         }
     }
 }
