@@ -7,15 +7,15 @@
 
 use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 const LONGEST_NAME_BYTES: usize = 255;
 
 /// The paths that have been given out, relative to the output folder.
 #[derive(Default)]
 pub struct OutputNames {
-    files: BTreeSet<PathBuf>,
-    folders: BTreeSet<PathBuf>,
+    /// A folder is known by the files in it, so a deep one costs no more than their names.
+    files: BTreeSet<String>,
 }
 
 impl OutputNames {
@@ -31,31 +31,37 @@ impl OutputNames {
         if parts.is_empty() || parts.iter().any(|part| ["", ".."].contains(part)) {
             return None;
         }
-        let (mut path, mut chosen) = (PathBuf::new(), Vec::new());
+        let (mut path, mut chosen) = (String::new(), Vec::new());
         for (index, part) in parts.iter().enumerate() {
             let is_file = index + 1 == parts.len();
             let could_give_orders = part.starts_with('.')
-                && (part.eq_ignore_ascii_case(".git") || is_users_folder(&path));
+                && (part.eq_ignore_ascii_case(".git")
+                    || is_users_folder(path.trim_end_matches('/').as_ref()));
             let shown = if could_give_orders { "_" } else { "" };
             let mut part =
                 with_suffix(&format!("{shown}{part}").replace(char::is_control, "_"), "");
-            while self.is_taken(&path.join(&part), is_file) {
+            while self.is_taken(&[&*path, &part].concat(), is_file) {
                 part = with_suffix(&part, &format!(".{author}"));
             }
-            path.push(&part);
+            path.extend([&*part, "/"]);
             chosen.push(part);
-            if is_file { &mut self.files } else { &mut self.folders }.insert(path.clone());
         }
+        self.files.insert(chosen.join("/"));
         Some(chosen)
     }
 
     /// Notes a file that had to go elsewhere than was chosen.
     pub fn take(&mut self, path: &Path) {
-        self.files.insert(path.into());
+        self.files.insert(path.to_string_lossy().into());
     }
 
-    fn is_taken(&self, path: &Path, for_file: bool) -> bool {
-        self.files.contains(path) || (for_file && self.folders.contains(path))
+    fn is_taken(&self, path: &str, for_file: bool) -> bool {
+        self.files.contains(path) || (for_file && self.is_folder(path))
+    }
+
+    fn is_folder(&self, path: &str) -> bool {
+        let inside = format!("{path}/");
+        self.files.range(inside.clone()..).next().is_some_and(|file| file.starts_with(&inside))
     }
 }
 
