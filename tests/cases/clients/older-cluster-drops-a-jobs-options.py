@@ -13,13 +13,13 @@ from client_rig import CONTROL, PROJECT, write
 from rig import Cluster, build, skip, verdict
 
 sys.path.insert(0, "tests/cases/upgrade")
-import first_release
+from past_releases import FIRST
 
-if not first_release.prepare():
-    skip(first_release.NO_HISTORY)
+if not FIRST.prepare():
+    skip(FIRST.no_history)
 write({"step.c": '#include <stdio.h>\nint main(int count, char **words) { puts("ran"); fputs("42", fopen("result.txt", "w")); return count > 1; }\n'})
 program, new = build(PROJECT / "step.c"), rig.BIN
-rig.BIN = new if CONTROL else first_release.BINARY
+rig.BIN = new if CONTROL else FIRST.binary
 with Cluster(nodes=2) as cluster:
     rig.BIN = new
     cluster.call("tenant", "set", "default", "--stores", PROJECT.as_uri())

@@ -8,14 +8,15 @@ crashes, and its unit starts it again. Later the operator goes back, as the chan
 # Expected to fail.
 import os
 import shutil
+
 import rig
 from operator_rig import CONTROL, stop
 from rig import SCRATCH, Cluster, until, verdict
-from upgrade import first_release
+from upgrade.past_releases import FIRST
 
-OLD, NEW = os.environ.get("OLD_TIDEWATER") or first_release.BINARY, rig.BIN
-os.path.exists(OLD) or first_release.prepare() or rig.skip(first_release.NO_HISTORY)
-steps = open("CHANGELOG.md").read().split("### Upgrading from 7a560f1")[1]
+OLD, NEW = os.environ.get("OLD_TIDEWATER") or FIRST.binary, rig.BIN
+os.path.exists(OLD) or FIRST.prepare() or rig.skip(FIRST.no_history)
+steps = rig.Path("CHANGELOG.md").read_text().split("### Upgrading from 7a560f1")[1]
 is_backup_first = steps.index("backup") < steps.index("Install the new binary")
 
 

@@ -3,5 +3,6 @@
 import signal
 
 from mid_job import check_upgrade
+from past_releases import FIRST
 
-check_upgrade(heads=1, how=signal.SIGKILL)
+check_upgrade(FIRST, heads=1, how=signal.SIGKILL)

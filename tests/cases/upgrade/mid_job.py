@@ -1,4 +1,4 @@
-"""Stops a cluster of the first release in mid-job, starts this build on its folders, and checks all that it held.
+"""Stops a cluster of a past release in mid-job, starts this build on its folders, and checks all that it held.
 
 Each job is run twice by the old release, and waits at a barrier that only a higher quota opens. One twin is let through before
 the upgrade, and the other after it. They must end with the same status, output and files.
@@ -12,11 +12,12 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-import first_release
+from past_releases import FIRST, Release
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 import rig
 from rig import SCRATCH, Cluster, build, cannot_tell, until, verdict
+from s3 import Proxy, S3Server, error_reply
 
 HERE, NEW = Path(__file__).resolve().parent, rig.BIN
 CLOSED, OPEN = "128MiB", "64GiB"  # barrier.h asks for an amount between these.
@@ -52,17 +53,17 @@ def difference(name: str, found: Result, wanted: Result) -> list[str]:
     return [f"{name} has status {found.status} for {wanted.status}, and differs in lines {lines} and files {files}"]
 
 
-def build_with_old_sdk(source: Path) -> Path:
+def build_with_old_sdk(release: Release, source: Path) -> Path:
     crate = SCRATCH / source.stem
     (crate / "src").mkdir(parents=True)
     shutil.copy(source, crate / "src/main.rs")
-    shutil.copy(first_release.SOURCE / "examples/Cargo.lock", crate)
+    shutil.copy(release.source / "examples/Cargo.lock", crate)
     (crate / "Cargo.toml").write_text(f'[package]\nname = "{source.stem}"\nedition = "2024"\n[workspace]\n'
-                                      f'[dependencies]\ntidewater = {{ path = "{first_release.SOURCE}/crates/sdk" }}\n')
-    return Path(subprocess.check_output([first_release.BINARY, "build", "--quiet"], cwd=crate, text=True).strip())
+                                      f'[dependencies]\ntidewater = {{ path = "{release.source}/crates/sdk" }}\n')
+    return Path(subprocess.check_output([release.binary, "build", "--quiet"], cwd=crate, text=True).strip())
 
 
-def workloads() -> dict[str, list[object]]:
+def workloads(release: Release) -> dict[str, list[object]]:
     """What follows `run` for each job. The programs are built by the old release, with its header and libraries."""
     survey, held, cut = (build(HERE / name, "-pthread") for name in ["survey.c", "held.c", "cut.c"])
     plain, many = SCRATCH / "plain", SCRATCH / "many"
@@ -79,8 +80,55 @@ def workloads() -> dict[str, list[object]]:
         "files": ["--input", many, held, "--", "files"],
         "stopping": ["--input", many, held, "--", "files"],
         "mpi": ["-n", 3, cut],
-        "sdk": [build_with_old_sdk(HERE / "family.rs")],
+        "sdk": [build_with_old_sdk(release, HERE / "family.rs")],
+    } | ({} if release is FIRST else later_workloads(held))
+
+
+def later_workloads(held: Path) -> dict[str, list[object]]:
+    """What the first release could not run."""
+    barrier, calls = build(HERE / "barrier.c"), build(HERE / "later_calls.c")
+    shell = [f"--with={name}" for name in [barrier, "seq", "tr", "cksum"]] + ["bash", "--", "-e", "-o", "pipefail", "-c"]
+    pipeline = "exec 3>&1; seq 200000 | {{ read first; barrier {} >&3; tr 0-9 a-j; }} | cksum > sum"
+    large = "seq 7000000 > large; barrier {}; seq 1000 >> large; cksum large"
+    return {
+        "calls-from-birth": [calls],
+        "calls-from-checkpoint": [calls, "--", "checkpoint"],
+        "pipeline-from-birth": [*shell, pipeline.format("")],
+        "pipeline-from-checkpoint": [*shell, pipeline.format("checkpoint")],
+        "large-from-birth": [*shell, large.format("")],
+        "large-from-checkpoint": [*shell, large.format("checkpoint")],
+        "queue": ["--array=0-3%1", *shell, "seq $TIDEWATER_INDEX > $TIDEWATER_INDEX; ((TIDEWATER_INDEX != 1)) || barrier"],
+        "suspended": [held, "--", "layers"],
     }
+
+
+class Publication:
+    """A job whose store takes the first part of its file and then fails, and another that is queued to read that file."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster, self.server = cluster, S3Server()
+        self.proxy = Proxy(self.server)
+        self.proxy.on_request = lambda head: error_reply(503, "SlowDown") if "partNumber=2" in head else None
+        cluster.call("tenant", "add", "publisher", "--stores", self.proxy.endpoint)
+        writer = cluster.detach("--tenant=publisher", "--output=s3://bucket/out/", "--with=seq", "bash", "--", "-c", "seq 6000000 > numbers")
+        self.reader = cluster.detach("--tenant=publisher", f"--after={writer}", "--input=s3://bucket/out/numbers", "cksum", "--", "numbers")
+        if not until(lambda: any("partNumber=2" in head for head in self.proxy.requests), 90):
+            cannot_tell("the job did not begin to publish")
+
+    def faults(self) -> list[str]:
+        self.proxy.behave()
+        checksum = subprocess.check_output("seq 6000000 | cksum", shell=True, text=True).strip()
+        return difference("the reader of what was being published", result_of(self.cluster, self.reader), Result(0, [f"{checksum} numbers"], {}))
+
+
+def suspend(cluster: Cluster, job: str) -> None:
+    cluster.call("suspend", job)
+    if not until(lambda: state_of(cluster, job) == "suspended", 90):
+        cannot_tell("the job was not suspended")
+
+
+def state_of(cluster: Cluster, job: str) -> str | None:
+    return next((it["state"] for it in cluster.listing("jobs") if it["id"] == job), None)
 
 
 def start_until_barrier(cluster: Cluster, tenant: str, words: list[object]) -> str:
@@ -95,6 +143,8 @@ def start_until_barrier(cluster: Cluster, tenant: str, words: list[object]) -> s
 def let_through(cluster: Cluster, tenant: str, job: str) -> Result:
     if not tenant.startswith("stopping"):
         cluster.call("tenant", "set", tenant, "--max-memory", OPEN)
+    if tenant == "suspended-late":
+        cluster.call("resume", job)
     return result_of(cluster, job)
 
 
@@ -108,13 +158,13 @@ def tenants_of(cluster: Cluster) -> list[list[object]]:
     return [[tenant[key] for key in ["name", "weight", "max_threads", "max_memory_bytes"]] for tenant in cluster.listing("tenant", "list")]
 
 
-def check_upgrade(heads: int, how: signal.Signals) -> None:
-    if not first_release.prepare():
-        rig.skip(first_release.NO_HISTORY)
+def check_upgrade(release: Release, heads: int, how: signal.Signals) -> None:
+    if not release.prepare():
+        rig.skip(release.no_history)
     if NEW.with_name("etcd").exists():
         os.environ.setdefault("TIDEWATER_ETCD", str(NEW.with_name("etcd")))
-    rig.BIN = first_release.BINARY
-    runs = workloads()
+    rig.BIN = release.binary
+    runs = workloads(release)
     with Cluster(nodes=3, heads=heads, cpus=1) as cluster, ThreadPoolExecutor(len(runs)) as pool:
         early = dict(zip(runs, pool.map(lambda name: start_until_barrier(cluster, f"{name}-early", runs[name]), runs)))
         late = dict(zip(runs, pool.map(lambda name: start_until_barrier(cluster, f"{name}-late", runs[name]), runs)))
@@ -123,8 +173,11 @@ def check_upgrade(heads: int, how: signal.Signals) -> None:
         for name, result in wanted.items():
             if result.status != (CANCELLED if name == "stopping" else 0) or ("files" in runs[name] and not result.files):
                 cannot_tell(f"under the old release, {name} ended with status {result.status}: {result.lines[-3:]}")
+        publication = None if release is FIRST else Publication(cluster)
         tenants, config = tenants_of(cluster), SCRATCH / "tenant.toml"
         config.write_text(cluster.call("tenant", "token", "files-early", "--config")[1])
+        if publication:
+            suspend(cluster, late["suspended"])
 
         stop(cluster, cluster.nodes, how)
         cluster.call("cancel", late["stopping"], limit=2)
@@ -137,6 +190,9 @@ def check_upgrade(heads: int, how: signal.Signals) -> None:
             verdict(False, f"the cluster did not come up: {[cluster.log(name)[-300:] for name in ['head0', 'node0']]}")
 
         wrong = [] if tenants_of(cluster) == tenants and len(tenants) > len(runs) else ["the tenants have changed"]
+        if publication:
+            wrong += publication.faults()
+            wrong += [] if state_of(cluster, late["suspended"]) == "suspended" else ["the suspended job has not stayed so"]
         for name, found in zip(runs, pool.map(lambda name: let_through(cluster, f"{name}-late", late[name]), runs)):
             wrong += difference(f"the running job {name}", found, wanted[name])
             wrong += difference(f"the ended job {name}", result_of(cluster, early[name]), wanted[name])

@@ -44,8 +44,8 @@ pub fn by_build(areas: &Areas, cores: usize) -> Result<Vec<(Option<Step>, Vec<St
     });
     let mut chosen = groups.iter().flat_map(|(_, steps)| steps);
     if chosen.any(|step| step.name.starts_with("cases/upgrade/") && step.skip.is_none()) {
-        let build = python("tests/cases/upgrade/first_release.py".into());
-        groups.push((Some(Step::untimed("build/first-release", build)), Vec::new()));
+        let build = python("tests/cases/upgrade/past_releases.py".into());
+        groups.push((Some(Step::untimed("build/past-releases", build)), Vec::new()));
     }
     Ok(groups)
 }
