@@ -40,7 +40,11 @@ pub fn table<const N: usize>(rows: Vec<[String; N]>) -> String {
         rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
     });
     let lines = rows.iter().map(|row| {
-        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        // `format!` panics on a width past 65,535.
+        let pad = |(cell, width): (&String, usize)| {
+            cell.clone() + &" ".repeat(width + 2 - cell.chars().count())
+        };
+        let cells = row.iter().zip(widths).map(pad);
         // Tenants choose some of these words, and must not get to drive an operator's terminal.
         cells.collect::<String>().trim_end().replace(char::is_control, "?")
     });
@@ -88,4 +92,11 @@ mod tests {
         let rows = [["ID", "NAME"], ["123", "\x1b[2J"]].map(|row| row.map(String::from));
         assert_eq!(table(rows.into()), "ID   NAME\n123  ?[2J");
     }
+}
+
+#[test]
+fn a_cell_of_any_width_is_shown() {
+    let wide = "x".repeat(70_000);
+    let shown = table(vec![[wide, "a".into()], ["y".into(), "b".into()]]);
+    assert!(shown.lines().map(str::len).eq([70_003; 2]));
 }

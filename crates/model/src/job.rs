@@ -105,10 +105,14 @@ impl JobSpec {
         self.inputs.iter().any(|input| input.name == crate::image::FIXED)
     }
 
-    /// About how much the arguments, the environment and the list of inputs take in a record.
+    /// About how much the arguments, the environment and the list of inputs take in a leader's memory,
+    /// which is more than in a record.
     pub fn description_bytes(&self) -> u64 {
+        /// A `String`, and the least that an allocator gives it.
+        const TEXT_OVERHEAD_BYTES: usize = 56;
         let env = self.env.iter().flat_map(|(name, value)| [name, value]);
         let texts = self.args.iter().chain(env).chain(self.inputs.iter().map(|input| &input.name));
-        (texts.map(|text| text.len() + 2).sum::<usize>() + 40 * self.inputs.len()) as u64
+        (texts.map(|text| text.len() + TEXT_OVERHEAD_BYTES).sum::<usize>() + 40 * self.inputs.len())
+            as u64
     }
 }

@@ -6,7 +6,6 @@ Whatever becomes of those jobs, the leader must go on serving others, so another
 Instead each job's choice of names keeps one of the leader's two to four deciding threads busy for minutes. Nothing is committed, so no job
 of any tenant starts or ends, and even the administrator cannot cancel. With CONTROL=1 the files lie two folders deep.
 """
-# Expected to fail.
 import time
 
 from rig import SCRATCH, Cluster, build, cannot_tell, until, verdict
@@ -26,7 +25,7 @@ with Cluster(nodes=2, cpus=1) as cluster:
         cannot_tell("the other tenant's job fails even alone")
     jobs = [cluster.detach("-n", 2, "--output", f"{shared.as_uri()}/{n}/", deep, "--", 2 if CONTROL else 1500, 2500, config=lab) for n in range(4)]
     for job in jobs:
-        until(lambda: ask(cluster, lab, "GET", f"/v1/jobs/{job}")[1]["threads"] < 2, 12)
+        until(lambda job=job: ask(cluster, lab, "GET", f"/v1/jobs/{job}")[1]["threads"] < 2, 12)
     for job in jobs:
         ask(cluster, lab, "GET", f"/v1/jobs/{job}/files", limit=5)
     deadline = time.time() + 25

@@ -6,9 +6,7 @@ Instead the leader lists the pieces of the first part in its memory until the ma
 published, so each later leader does the same. This case kills a controller that passes 1.5 GiB, as the kernel would later.
 With CONTROL=1 the hole has 1 MiB.
 """
-# Expected to fail.
 import struct
-import time
 
 from rig import SCRATCH, Cluster, build, cannot_tell, until, verdict
 from tenants_rig import CONTROL, ORDINARY, MemoryWatch, tenant

@@ -9,12 +9,10 @@ use axum::extract::Path;
 use axum::http::StatusCode;
 use futures::StreamExt;
 use std::io::{self, BufWriter, ErrorKind, Write};
-use std::time::Duration;
 use tidewater_model::{Digest, INPUT_SPACE, TenantId};
 use tokio::task::block_in_place;
 use tokio::time::timeout;
 
-const SILENCE: Duration = Duration::from_secs(120);
 /// No larger file could be mapped by a job.
 const MOST_BYTES: u64 = INPUT_SPACE.end - INPUT_SPACE.start;
 
@@ -122,7 +120,9 @@ async fn receive<W: Write>(body: Body, writer: W) -> Result<W> {
     let mut writer = Ok(BufWriter::with_capacity(PIECE_BYTES, writer));
     let (mut body, mut bytes) = (body.into_data_stream(), 0);
     let broken = || Error::Invalid("the upload broke off; send it again".into());
-    while let Some(piece) = timeout(SILENCE, body.next()).await.map_err(|_| broken())? {
+    while let Some(piece) =
+        timeout(super::LONGEST_SILENCE, body.next()).await.map_err(|_| broken())?
+    {
         let piece = piece.map_err(|_| broken())?;
         bytes += piece.len() as u64;
         if bytes > MOST_BYTES {

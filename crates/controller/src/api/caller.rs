@@ -29,6 +29,7 @@ pub struct Caller {
     /// `None` for the administrator.
     pub limits: Option<Arc<TenantLimits>>,
     pub is_local_cluster: bool,
+    token: TokenHash,
     slot: Slot,
 }
 
@@ -37,21 +38,31 @@ pub struct Admin(pub Arc<Leader>);
 
 /// A request's place among those that its tenant may have under way.
 #[derive(Clone, Default)]
-struct Slot(Arc<Mutex<Option<OwnedSemaphorePermit>>>);
+struct Slot(Arc<Mutex<Permits>>);
+
+#[derive(Default)]
+struct Permits {
+    request: Option<OwnedSemaphorePermit>,
+    listing: Option<OwnedSemaphorePermit>,
+}
 
 impl Caller {
-    /// As [`Leader::decide`], but between plans. It charges the time to the caller's tenant.
+    /// As [`Leader::decide`], but between plans. It charges the time to the caller's tenant, and
+    /// decides nothing if the caller's token has been revoked meanwhile.
     pub async fn decide<T>(&self, decision: impl FnOnce(&mut State) -> T) -> Result<T> {
         let turns = OptionFuture::from(self.limits.as_ref().map(|it| it.leader_turns())).await;
         let (between_plans, mut began) = (self.leader.between_plans().await, Duration::ZERO);
         let held = self.leader.hold(|state| {
             began = clock::now();
-            decision(state)
+            if self.scope != Scope::Admin {
+                state.scope_of(self.token)?;
+            }
+            Ok(decision(state))
         });
         let ended = clock::now();
         drop(between_plans);
         turns.into_iter().flatten().for_each(|turn| turn.charge(began, ended));
-        self.leader.release(held).await
+        self.leader.release(held).await?
     }
 
     /// Decides something about the caller's job or task that `prefix` names.
@@ -67,9 +78,17 @@ impl Caller {
         self.decide(decision).await?
     }
 
+    /// Waits for one of its tenant's few turns to hold a listing, which lasts until the reply has left.
+    pub async fn begin_listing(&self) {
+        if let Some(limits) = &self.limits {
+            let permit = limits.listings.clone().acquire_owned().await.expect("it is never closed");
+            self.slot.0.lock().listing = Some(permit);
+        }
+    }
+
     /// As [`Leader::wait_for`]. A request that only waits holds nothing, so it gives up its slot.
     pub async fn wait_for<T>(&self, future: impl Future<Output = T>, patience: Duration) {
-        let slots = self.slot.0.lock().take().map(|permit| permit.semaphore().clone());
+        let slots = self.slot.0.lock().request.take().map(|permit| permit.semaphore().clone());
         self.leader.wait_for(future, patience).await;
         if let Some(slots) = slots {
             self.slot.take_from(slots).await;
@@ -80,7 +99,7 @@ impl Caller {
 impl Slot {
     async fn take_from(&self, slots: Arc<Semaphore>) {
         let permit = slots.acquire_owned().await.expect("it is never closed");
-        *self.0.lock() = Some(permit);
+        self.0.lock().request = Some(permit);
     }
 }
 
@@ -115,14 +134,20 @@ impl FromRequestParts<Arc<Controller>> for Caller {
         // Hashes are compared, so how long that takes says nothing about a token.
         let token = TokenHash::of(token.ok_or(Error::UnknownToken)?);
         let leader = controller.leader()?;
-        let scope = match token == controller.admin_token {
-            true => Scope::Admin,
+        let connection = request.extensions.get::<Arc<Connection>>();
+        let (scope, limits) = match token == controller.admin_token {
+            true => (Scope::Admin, None),
             // Nobody has a token before it is durable, and a revocation may safely act early.
-            false => leader.decide_at_once(|state| state.scope_of(token))?,
+            false => leader.decide_at_once(|state| {
+                let scope = state.scope_of(token)?;
+                let limits = scope.tenant().map(|tenant| controller.limits.of(tenant));
+                // In the same decision, so that no revocation can miss it.
+                limits.iter().zip(connection).for_each(|(limits, it)| limits.note_connection(it));
+                Result::Ok((scope, limits))
+            })?,
         };
-        request.extensions.get::<Arc<Connection>>().inspect(|it| it.identify(scope));
+        connection.inspect(|it| it.identify(scope));
         let slot: Slot = request.extensions.remove().expect("`hold_slot` wraps every route");
-        let limits = scope.tenant().map(|tenant| controller.limits.of(tenant));
         if let Some(limits) = &limits {
             let path = request.uri.path();
             let is_long =
@@ -130,7 +155,14 @@ impl FromRequestParts<Arc<Controller>> for Caller {
             let slots = if is_long { &limits.long_requests } else { &limits.short_requests };
             slot.take_from(slots.clone()).await;
         }
-        Ok(Self { leader, scope, limits, is_local_cluster: controller.is_local_cluster, slot })
+        Ok(Self {
+            leader,
+            scope,
+            limits,
+            is_local_cluster: controller.is_local_cluster,
+            token,
+            slot,
+        })
     }
 }
 

@@ -72,7 +72,12 @@ impl Connection {
         }
     }
 
-    /// Returns when the connection must close to make room.
+    /// Ends it, with whatever request it is serving.
+    pub fn evict(&self) {
+        self.evicted.notify_one();
+    }
+
+    /// Returns when the connection must close.
     pub async fn evicted(&self) {
         self.evicted.notified().await;
     }

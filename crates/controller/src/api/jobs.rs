@@ -1,12 +1,13 @@
 //! Lists, awaits, suspends and cancels jobs, and describes their threads.
 
 use super::output::Position;
-use super::{Caller, Patience};
+use super::{Caller, Patience, listing};
 use crate::error::Result;
 use crate::leader::Leader;
 use axum::Json;
 use axum::extract::{Path, Query};
 use axum::http::StatusCode;
+use axum::response::Response;
 use futures::future::{join, join_all};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,10 +19,11 @@ use tokio::time::{Instant, sleep};
 const ARRAY_GLANCE: Duration = Duration::from_millis(50);
 const INSPECT_PATIENCE: Duration = Duration::from_secs(3);
 
-pub async fn list(caller: Caller, Query(filter): Query<JobFilter>) -> Result<Json<Vec<JobInfo>>> {
+pub async fn list(caller: Caller, Query(filter): Query<JobFilter>) -> Result<Response> {
+    caller.begin_listing().await;
     let mut jobs = caller.decide(|state| state.jobs(caller.scope)).await?;
     jobs.retain(|job| filter.matches(job));
-    Ok(Json(jobs))
+    Ok(listing::of(jobs))
 }
 
 pub async fn tasks(
@@ -29,8 +31,13 @@ pub async fn tasks(
     Path(job): Path<String>,
     Query(Position { offset }): Query<Position>,
     Query(filter): Query<JobFilter>,
-) -> Result<Json<TaskPage>> {
-    caller.with_job(&job, |state, job| state.tasks(job, offset, &filter)).await?.map(Json)
+) -> Result<Response> {
+    caller.begin_listing().await;
+    let (TaskPage { tasks, next_offset }, args) =
+        caller.with_job(&job, |state, job| state.tasks(job, offset, &filter)).await??;
+    let tasks = tasks.into_iter().map(move |task| JobInfo { args: args.clone(), ..task });
+    let end = format!(r#","next_offset":{}}}"#, serde_json::json!(next_offset));
+    Ok(listing::between(r#"{"tasks":"#, tasks, &end))
 }
 
 pub async fn wait(
@@ -94,7 +101,8 @@ pub async fn remove(caller: Caller, Path(job): Path<String>) -> Result<StatusCod
 }
 
 /// The directory says where each thread is, and its node says what it is doing.
-pub async fn threads(caller: Caller, Path(job): Path<String>) -> Result<Json<Vec<ThreadInfo>>> {
+pub async fn threads(caller: Caller, Path(job): Path<String>) -> Result<Response> {
+    caller.begin_listing().await;
     let listed = caller.with_job(&job, |state, job| {
         Vec::from_iter(state.runners(job).into_iter().map(|id| (id, state.threads(id))))
     });
@@ -102,7 +110,7 @@ pub async fn threads(caller: Caller, Path(job): Path<String>) -> Result<Json<Vec
         .await?
         .into_iter()
         .map(|(id, (threads, owners))| inspect(&caller.leader, id, threads, owners));
-    Ok(Json(join_all(inspections).await.concat()))
+    Ok(listing::of(join_all(inspections).await.into_iter().flatten()))
 }
 
 async fn inspect(

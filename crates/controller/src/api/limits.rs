@@ -3,16 +3,19 @@
 //! A request past a limit is not refused. It waits behind its own tenant's requests, and behind at most
 //! one of each other tenant's.
 
+use super::connections::Connection;
 use crate::clock;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tidewater_model::TenantId;
 use tokio::sync::{OwnedMutexGuard, Semaphore};
 
 /// How many requests of each kind may be under way. Each can hold some megabytes.
 const MOST_REQUESTS: usize = 64;
+/// How many of them may be listings, or be listing a store. Those can hold far more.
+const MOST_LISTINGS: usize = 4;
 /// In the long run a tenant may keep a shared thing busy for one part in this many of the time.
 const DUTY_DIVISOR: u32 = 10;
 /// All tenants together may have one part in this many of the leader's time. Nodes need the rest.
@@ -30,6 +33,12 @@ pub struct TenantLimits {
     pub short_requests: Arc<Semaphore>,
     /// Uploads, downloads and moves, which must not keep the tenant from cancelling a job.
     pub long_requests: Arc<Semaphore>,
+    /// Replies that grow with the tenant's jobs, tasks, threads or files.
+    pub listings: Arc<Semaphore>,
+    /// Submissions that are listing their inputs in a store.
+    pub store_listings: Semaphore,
+    /// The connections on which its tokens have been shown.
+    connections: Mutex<Vec<Weak<Connection>>>,
     /// Time inside the leader's decisions, for which every heartbeat waits.
     leader_time: RateLimiter,
     joint_leader_time: RateLimiter,
@@ -45,6 +54,18 @@ impl Default for Limits {
 }
 
 impl TenantLimits {
+    pub(super) fn note_connection(&self, connection: &Arc<Connection>) {
+        let (mut known, connection) = (self.connections.lock(), Arc::downgrade(connection));
+        known.retain(|it| it.strong_count() > 0 && !it.ptr_eq(&connection));
+        known.push(connection);
+    }
+
+    /// Ends all its requests, which frees whatever they hold.
+    pub fn hang_up(&self) {
+        let known = std::mem::take(&mut *self.connections.lock());
+        known.iter().filter_map(Weak::upgrade).for_each(|connection| connection.evict());
+    }
+
     /// Leave for one decision. A tenant's own turn comes first, so tenants take turns at the joint one.
     pub async fn leader_turns(&self) -> [Turn; 2] {
         [self.leader_time.turn().await, self.joint_leader_time.turn().await]
@@ -56,6 +77,9 @@ impl Limits {
         let new = || TenantLimits {
             short_requests: Arc::new(Semaphore::new(MOST_REQUESTS)),
             long_requests: Arc::new(Semaphore::new(MOST_REQUESTS)),
+            listings: Arc::new(Semaphore::new(MOST_LISTINGS)),
+            store_listings: Semaphore::new(MOST_LISTINGS),
+            connections: Mutex::default(),
             leader_time: RateLimiter::new(LEADER_BURST, DUTY_DIVISOR),
             joint_leader_time: self.joint_leader_time.clone(),
             moving_time: RateLimiter::new(MOVING_BURST, DUTY_DIVISOR),

@@ -9,6 +9,7 @@ mod caller;
 mod connections;
 mod jobs;
 mod limits;
+mod listing;
 mod metrics;
 mod moves;
 mod nodes;
@@ -35,14 +36,16 @@ use serde::Deserialize;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::api::Problem;
+use tower_http::timeout::RequestBodyTimeoutLayer;
 
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
+/// For how long a client may send none of its request's body, or take none of its reply.
+const LONGEST_SILENCE: Duration = Duration::from_secs(120);
 const MOST_JSON_BYTES: usize = 4 << 20;
 
 fn router(controller: Arc<Controller>) -> Router {
     let tenant = post(tenants::add).patch(tenants::change).delete(tenants::remove);
     let routes = Router::new()
-        .route("/blobs/{digest}", head(blobs::has).put(blobs::upload))
         .route("/jobs", get(jobs::list).post(submit::submit))
         .route("/jobs/{job}", get(jobs::wait).delete(jobs::remove))
         .route("/jobs/{job}/cancel", post(jobs::cancel))
@@ -67,7 +70,10 @@ fn router(controller: Arc<Controller>) -> Router {
         .route("/usage", get(tenants::usage))
         .route("/tenants", get(tenants::list))
         .route("/tenants/{name}", tenant)
-        .route("/tenants/{name}/tokens", post(tenants::new_token).delete(tenants::revoke_tokens));
+        .route("/tenants/{name}/tokens", post(tenants::new_token).delete(tenants::revoke_tokens))
+        .layer(RequestBodyTimeoutLayer::new(LONGEST_SILENCE))
+        // That layer would hide the length that an upload declares, so this route keeps its own time.
+        .route("/blobs/{digest}", head(blobs::has).put(blobs::upload));
     public::routes()
         .route("/metrics", get(metrics::metrics))
         .nest("/v1", routes)

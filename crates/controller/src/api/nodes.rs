@@ -58,6 +58,7 @@ pub struct Known {
 }
 
 pub async fn overview(caller: Caller, Query(known): Query<Known>) -> Result<Json<Overview>> {
+    caller.begin_listing().await;
     caller.decide(|state| state.overview(caller.scope, known.shares_after_at)).await.map(Json)
 }
 

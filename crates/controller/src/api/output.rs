@@ -5,7 +5,6 @@ use crate::error::{Error, Result};
 use crate::output::{Pieces, Reader, Record};
 use crate::state::State;
 use crate::store::PIECE_BYTES;
-use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query};
 use axum::http::header;
@@ -13,7 +12,7 @@ use axum::response::IntoResponse;
 use futures::TryStreamExt;
 use serde::Deserialize;
 use std::time::Duration;
-use tidewater_model::api::{LogPage, LogRecord, LogStream, OutputFile};
+use tidewater_model::api::{LogPage, LogRecord, LogStream};
 use tidewater_model::{JobRef, ThreadId};
 use tidewater_protocol::wire::control::Stream;
 use tokio::time::Instant;
@@ -79,14 +78,15 @@ fn in_log(Record { thread, chunk, task }: Record) -> Option<LogRecord> {
     Some(LogRecord { task, thread: thread.0, stream, bytes: chunk.bytes.into() })
 }
 
-pub async fn files(caller: Caller, Path(job): Path<String>) -> Result<Json<Vec<OutputFile>>> {
+pub async fn files(caller: Caller, Path(job): Path<String>) -> Result<impl IntoResponse> {
+    caller.begin_listing().await;
     let (JobRef { job, task }, (segments, _)) =
         caller.with_job(&job, |state, it| (it, state.output(it.job))).await?;
     let mut listing = caller.leader.outputs.listing(job).lock_owned().await;
     listing.catch_up(caller.leader.store.clone(), segments).await?;
-    let mut files = listing.list();
+    let mut files = tokio::task::block_in_place(|| listing.list());
     files.retain(|file| task.is_none() || file.task == task);
-    Ok(Json(files))
+    Ok(super::listing::of(files))
 }
 
 pub async fn file(
@@ -107,6 +107,7 @@ pub async fn file(
                 "thread {thread} of job {job} has written no file named {name}"
             ))
         })?;
+    file.check_size(&name).map_err(Error::Lost)?;
 
     // Once the header has gone, a client cannot tell lost output from a broken connection.
     Reader::new(store.clone(), segments.clone(), 0).check_readable(&file.records).await?;

@@ -10,6 +10,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use rustix::net::sockopt::set_tcp_user_timeout;
 use rustix::process::{Resource, getrlimit};
 use std::io;
 use std::sync::Arc;
@@ -56,6 +57,8 @@ async fn serve(controller: Arc<Controller>, listener: TcpListener, tls: ServerCo
             }
         };
         _ = socket.set_nodelay(true);
+        // The kernel then ends a connection whose client has stopped taking its reply.
+        _ = set_tcp_user_timeout(&socket, super::LONGEST_SILENCE.as_millis() as u32);
         let connection = Arc::new(connections.accept(from.ip()));
         let (router, known_as) = (TowerToHyperService::new(router.clone()), connection.clone());
         let service = service_fn(move |mut request: hyper::Request<_>| {

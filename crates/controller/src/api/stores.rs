@@ -5,6 +5,7 @@ use crate::error::{Error, Result};
 use crate::records::JobStores;
 use crate::state::Scope;
 use crate::stores::{RETRY_BRIEFLY_FOR, StoreClient, listing};
+use futures::future::OptionFuture;
 use std::time::Duration;
 use tidewater_model::objects::{Access, Stores, Url};
 use tidewater_model::{JobId, TenantId};
@@ -38,8 +39,14 @@ pub async fn check(
     let began = Instant::now();
     let carries_on = |_: &str| began.elapsed() < RETRY_BRIEFLY_FOR;
     let client = StoreClient::new(&caller.leader, &stores, JobId(rand::random()), &carries_on);
-    let list =
-        async { if waits_for_others { Ok(None) } else { listing::list(&client).await.map(Some) } };
+    let list = async {
+        if waits_for_others {
+            return Ok(None);
+        }
+        let limits = caller.limits.as_ref().filter(|_| !stores.inputs.is_empty());
+        let _turn = OptionFuture::from(limits.map(|it| it.store_listings.acquire())).await;
+        listing::list(&client).await.map(Some)
+    };
     let try_output = async {
         let Some(folder) = &stores.output else { return Ok(()) };
         client.call(folder, StoreOp::Prepare).await?;

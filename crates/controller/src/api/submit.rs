@@ -24,6 +24,10 @@ use tokio::time::{Instant, sleep};
 /// A job's description is one record of the catalog, and goes to every node that runs it.
 const MOST_DESCRIPTION_BYTES: usize = 256 << 10;
 const LONGEST_NAME_BYTES: usize = 255;
+/// Linux opens no longer path.
+const LONGEST_INPUT_NAME_BYTES: usize = 4096;
+/// Enough for such a path with every byte escaped.
+const LONGEST_URL_BYTES: usize = 16 << 10;
 const MOST_DEPENDENCIES: usize = 1000;
 const MOST_PROGRAM_BYTES: u64 = 2 << 30;
 /// How long to hold a request while the free quota is found out. The client then asks again.
@@ -83,7 +87,9 @@ pub async fn submit(caller: Caller, Json(submit): Json<Submit>) -> Result<Json<J
                 state.check_records(
                     tenant,
                     1,
-                    admission.spec.description_bytes() + admission.terms.task_record_bytes(),
+                    admission.spec.description_bytes()
+                        + admission.terms.task_record_bytes()
+                        + admission.stores.as_ref().map_or(0, |it| it.record_bytes()),
                 )?;
             }
             let job = state.admit(&admission, has_waited)?;
@@ -160,6 +166,10 @@ fn check(submit: &Submit) -> Result<(), String> {
             Size(bytes as u64),
             Size(MOST_DESCRIPTION_BYTES as u64)
         ));
+    } else if names.clone().any(|name| name.len() > LONGEST_INPUT_NAME_BYTES) {
+        return Err(format!("an input's name is at most {LONGEST_INPUT_NAME_BYTES} bytes"));
+    } else if submit.stores.urls().any(|url| url.to_string().len() > LONGEST_URL_BYTES) {
+        return Err(format!("a URL is at most {LONGEST_URL_BYTES} bytes"));
     } else if let Some(text) = texts.into_iter().find(|text| text.contains('\0')) {
         return Err(format!("{text:?} holds a zero byte, which a program cannot be given"));
     } else if let Some((name, _)) = submit.env.iter().find(|(n, _)| n.is_empty() || n.contains('='))

@@ -1,11 +1,14 @@
 //! Tenants and their tokens.
 
 use super::{Admin, Caller};
+use crate::controller::Controller;
 use crate::error::{Error, Result};
-use crate::state::TokenHash;
+use crate::leader::Leader;
+use crate::state::{Scope, State, TokenHash};
 use axum::Json;
-use axum::extract::{Path, Query};
+use axum::extract::{self, Path, Query};
 use axum::http::StatusCode;
+use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::api::{TenantChange, TenantInfo, Token, UsageInfo};
 
@@ -29,9 +32,12 @@ pub async fn change(
     leader.decide(|state| state.change_tenant(&name, &change)).await?.map(Json)
 }
 
-pub async fn remove(Admin(leader): Admin, Path(name): Path<String>) -> Result<StatusCode> {
-    leader.decide(|state| state.remove_tenant(&name)).await??;
-    Ok(StatusCode::NO_CONTENT)
+pub async fn remove(
+    Admin(leader): Admin,
+    extract::State(controller): extract::State<Arc<Controller>>,
+    Path(name): Path<String>,
+) -> Result<StatusCode> {
+    shut_out(&controller, &leader, &name, |state| state.remove_tenant(&name)).await
 }
 
 pub async fn new_token(Admin(leader): Admin, Path(name): Path<String>) -> Result<Json<Token>> {
@@ -41,9 +47,28 @@ pub async fn new_token(Admin(leader): Admin, Path(name): Path<String>) -> Result
     Ok(Json(Token { token }))
 }
 
-pub async fn revoke_tokens(Admin(leader): Admin, Path(name): Path<String>) -> Result<StatusCode> {
-    leader.decide(|state| state.change_tokens(&name, Vec::clear)).await??;
-    Ok(StatusCode::NO_CONTENT)
+pub async fn revoke_tokens(
+    Admin(leader): Admin,
+    extract::State(controller): extract::State<Arc<Controller>>,
+    Path(name): Path<String>,
+) -> Result<StatusCode> {
+    shut_out(&controller, &leader, &name, |state| state.change_tokens(&name, Vec::clear)).await
+}
+
+/// Voids a tenant's tokens in some way, and ends the requests that they have under way.
+async fn shut_out(
+    controller: &Controller,
+    leader: &Leader,
+    name: &str,
+    void_tokens: impl FnOnce(&mut State) -> Result<()>,
+) -> Result<StatusCode> {
+    let decided = leader.decide(|state| {
+        let tenant = state.tenant_for(Scope::Admin, Some(name))?;
+        void_tokens(state)?;
+        controller.limits.of(tenant).hang_up();
+        Ok(StatusCode::NO_CONTENT)
+    });
+    decided.await?
 }
 
 #[derive(serde::Deserialize)]

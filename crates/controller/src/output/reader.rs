@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use std::io::ErrorKind::{InvalidData, InvalidInput};
 use std::sync::Arc;
 use tidewater_model::api::OutputFile;
+use tidewater_model::units::Size;
 use tidewater_model::{ThreadId, stored};
+use tidewater_protocol::chunks::LARGEST_FILE_BYTES;
 use tidewater_protocol::wire::control::Stream;
 
 pub struct Reader {
@@ -43,6 +45,16 @@ pub struct File {
 impl File {
     pub fn is_whole(&self) -> bool {
         self.bytes >= self.whole_bytes
+    }
+
+    /// Nothing is done in proportion to its size before this. A hole costs no storage, so a worker
+    /// that has been taken over can claim one of any length.
+    pub fn check_size(&self, name: &str) -> Result<(), String> {
+        if self.bytes <= LARGEST_FILE_BYTES {
+            return Ok(());
+        }
+        let (size, most) = (Size(self.bytes), Size(LARGEST_FILE_BYTES));
+        Err(format!("the job says that {name:?} has {size}, but a file is at most {most}"))
     }
 }
 

@@ -40,9 +40,7 @@ impl Publication {
 
 impl JobStores {
     pub fn record_bytes(&self) -> u64 {
-        let named = self.inputs.iter().map(|it| (it.name.len() + it.url.path().len()) as u64);
-        named
-            .chain(self.listed.iter().flat_map(|all| all.iter().map(RemoteInput::record_bytes)))
-            .sum()
+        let size = postcard::ser_flavors::Size::default();
+        postcard::serialize_with_flavor(self, size).expect("plain data always encodes") as u64
     }
 }

@@ -21,6 +21,8 @@ const TROUBLE_SHOWN_FOR: Duration = Duration::from_secs(6);
 #[derive(Default)]
 pub(super) struct Stores {
     jobs: BTreeMap<JobId, Arc<JobStores>>,
+    /// What each of those takes of the catalog.
+    sizes: BTreeMap<JobId, u64>,
     pub publications: BTreeMap<JobId, Publication>,
     /// Each array's tasks, in the order in which they began to publish.
     pub publishers: BTreeMap<JobId, Vec<u32>>,
@@ -41,11 +43,12 @@ pub enum StoreWork {
 
 impl Stores {
     pub fn inherit(&mut self, job: JobId, stores: JobStores) {
+        self.sizes.insert(job, stores.record_bytes());
         self.jobs.insert(job, stores.into());
     }
 
     pub fn record_bytes(&self, counts: impl Fn(TenantId) -> bool) -> u64 {
-        self.jobs.values().filter(|it| counts(it.tenant)).map(|it| it.record_bytes()).sum()
+        self.jobs.iter().filter(|(_, it)| counts(it.tenant)).map(|(job, _)| self.sizes[job]).sum()
     }
 
     fn begin(&mut self, job: JobId, work: StoreWork) {
@@ -78,6 +81,7 @@ impl State {
                 self.stores.publications.remove(&job);
             }
         }
+        self.stores.sizes.remove(&job);
         if self.stores.jobs.remove(&job).is_some() {
             self.writes.delete(Key::Stores(job));
         }

@@ -23,10 +23,7 @@ pub async fn list(client: &StoreClient<'_>) -> Result<Arc<[RemoteInput]>, StoreE
         list_bytes += found.iter().map(RemoteInput::record_bytes).sum::<u64>();
         by_name.extend(found.into_iter().map(|input| (input.name.clone(), input)));
         if by_name.len() > MOST_REMOTE_INPUTS || list_bytes > LONGEST_LIST_BYTES {
-            return Err(StoreError::Refused(format!(
-                "the job's URLs name more than {MOST_REMOTE_INPUTS} files, or their names are too \
-                 long together; name smaller folders, or split the job"
-            )));
+            return Err(too_many());
         }
     }
     let mut inputs = Vec::from_iter(by_name.into_values());
@@ -53,5 +50,18 @@ async fn list_one(
         name: object.url.path_in(url).map_or_else(|| name.clone(), |path| format!("{name}/{path}")),
         object,
     });
-    Ok(named.collect())
+    // Each file repeats the input's name, so they are counted as they are made.
+    let mut list_bytes = 0;
+    let counted = named.map(|input| {
+        list_bytes += input.record_bytes();
+        if list_bytes > LONGEST_LIST_BYTES { Err(too_many()) } else { Ok(input) }
+    });
+    counted.collect()
+}
+
+fn too_many() -> StoreError {
+    StoreError::Refused(format!(
+        "the job's URLs name more than {MOST_REMOTE_INPUTS} files, or their names are too long \
+         together; name smaller folders, or split the job"
+    ))
 }

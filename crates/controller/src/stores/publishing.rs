@@ -64,7 +64,9 @@ impl Publisher<'_> {
         self.abort_uploads().await?;
         self.client.call(self.folder, StoreOp::Prepare).await?;
         let (mut listing, segments) = self.client.leader.list_files(self.target.job).await?;
-        let (files, segments) = (self.choose_urls(&mut listing, before.earlier_tasks)?, &segments);
+        // This takes as long as the names are, so the leader's decisions must not wait for it.
+        let choose = || self.choose_urls(&mut listing, before.earlier_tasks);
+        let (files, segments) = (tokio::task::block_in_place(choose)?, &segments);
         drop(listing);
         let rest = files.into_iter().skip(before.published_files);
         let rest = Vec::from_iter(rest.map(|(url, about, file)| async move {
@@ -122,6 +124,7 @@ impl Publisher<'_> {
         let names = listing.published_names(&earlier, task);
         let locate = |((thread, given, file), name): ((u64, &str, &File), Option<String>)| {
             let name = name.ok_or_else(|| format!("the name {given:?} leads out of the folder"))?;
+            file.check_size(given)?;
             let about = listing.describe((task, ThreadId(thread)), given, file);
             Ok((self.folder.join(&name)?, about, file.clone()))
         };

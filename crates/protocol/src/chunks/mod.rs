@@ -35,6 +35,7 @@ use tidewater_sabotage::threshold;
 pub const CHUNK_BYTES: u64 = 1 << 20;
 /// A thread's files lie wholly in its memory until they take this much.
 pub const RESIDENT_BYTES: u64 = threshold(32 << 20);
+pub const LARGEST_FILE_BYTES: u64 = 1 << 40;
 pub const VOLUME_CHUNKS: u64 = 1024;
 /// How many of a thread's chunks may be on their way to the disks, and from them.
 pub const MOST_FLUSHES: usize = 2 + threshold(14) as usize;

@@ -2,7 +2,7 @@
 
 use super::Tasks;
 use crate::error::{Error, Result};
-use crate::state::job_views::{Loads, describe};
+use crate::state::job_views::{Loads, describe, shown_args};
 use crate::state::{JobState, State};
 use tidewater_model::JobRef;
 use tidewater_model::api::{self, JobFilter, JobInfo, TaskPage};
@@ -12,7 +12,13 @@ use tidewater_protocol::directory::Outcome;
 const LISTED_TASKS: u64 = 2000;
 
 impl State {
-    pub fn tasks(&self, target: JobRef, offset: u64, filter: &JobFilter) -> Result<TaskPage> {
+    /// The arguments, which all tasks share, come once beside the page and are left out of it.
+    pub fn tasks(
+        &self,
+        target: JobRef,
+        offset: u64,
+        filter: &JobFilter,
+    ) -> Result<(TaskPage, Vec<String>)> {
         let (job, loads) = (&self.jobs[&target.job], self.loads(|_| true));
         let array = job.submission.terms.array.as_ref().filter(|_| target.task.is_none());
         let array = array.ok_or_else(|| Error::Invalid(format!("job {target} is not an array")))?;
@@ -20,7 +26,9 @@ impl State {
         let indices = (offset..end).map_while(|position| array.nth(position));
         let tasks =
             indices.map(|index| self.task_info(job, index, &loads)).filter(|it| filter.matches(it));
-        Ok(TaskPage { tasks: tasks.collect(), next_offset: (end < array.count()).then_some(end) })
+        let tasks = tasks.map(|task| JobInfo { args: Vec::new(), ..task }).collect();
+        let page = TaskPage { tasks, next_offset: (end < array.count()).then_some(end) };
+        Ok((page, shown_args(&job.submission.job.spec.args)))
     }
 
     pub(in crate::state) fn add_tasks(&self, array: &mut JobInfo, tasks: &Tasks, loads: &Loads) {

@@ -6,6 +6,7 @@ use crate::space::Block;
 use crate::thread::{Outcome, Stop, Thread, ready};
 use std::ops::Range;
 use tidewater_model::{Behaviour, Exit, PAGE_BYTES};
+use tidewater_protocol::chunks::LARGEST_FILE_BYTES;
 use tidewater_protocol::thread_io::Effects;
 use tidewater_protocol::wire::control::Stream;
 
@@ -16,7 +17,6 @@ pub(super) type Buffer = [u64; 2];
 const LARGEST_OUTPUT_BYTES: u64 = 1 << 20;
 /// Bounds how long one call keeps a thread from being frozen. Linux has the same limit.
 pub(super) const LARGEST_TRANSFER_BYTES: u64 = 0x7fff_f000;
-const LARGEST_FILE_BYTES: u64 = 1 << 40;
 
 impl Thread {
     pub(super) fn buffers(&self, list: u64, count: u64) -> Outcome<Vec<Buffer>> {
