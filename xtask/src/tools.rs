@@ -5,25 +5,31 @@ use anyhow::{Context, Result};
 use std::{env, ffi::OsString, fs, path::PathBuf, process::Command};
 
 /// A program or a file that some tests are skipped without, and the Debian package that has it.
-const PACKAGES: [(&str, &str); 18] = [
+const PACKAGES: &[(&str, &str)] = &[
     ("chromium", "chromium"),
     ("bwa", "bwa"),
     ("curl", "curl"),
+    ("fusermount3", "fuse3"),
     ("g++", "g++"),
     ("gfortran", "gfortran"),
     ("ip", "iproute2"),
+    ("javac", "default-jdk-headless"),
     ("minimap2", "minimap2"),
     ("mkfs.ext4", "e2fsprogs"),
     ("mpicc.openmpi", "openmpi-bin"),
     ("nft", "nftables"),
     ("perl", "perl"),
+    ("pkg-config", "pkg-config"),
     ("python3", "python3"),
     ("samtools", "samtools"),
     ("snakemake", "snakemake"),
     ("unshare", "util-linux"),
     ("/usr/include/fftw3.h", "libfftw3-dev"),
+    ("/usr/include/fuse3/fuse.h", "libfuse3-dev"),
     ("/usr/include/x86_64-linux-gnu/openmpi/mpi.h", "libopenmpi-dev"),
     ("/usr/lib/python3/dist-packages/numpy/__init__.py", "python3-numpy"),
+    ("/usr/lib/python3/dist-packages/psutil/__init__.py", "python3-psutil"),
+    ("/usr/lib/python3/dist-packages/six.py", "python3-six"),
 ];
 
 /// As root on Debian or its kin, installs whichever are missing.

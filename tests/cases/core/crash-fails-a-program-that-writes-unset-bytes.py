@@ -6,8 +6,11 @@ The thread should be restored, and the job should succeed (F1, F9). Instead the 
 The loader saves the vector registers on the stack at a function's first call, and what it stores depends on whether the worker's tick
 had interrupted the thread. With CONTROL=1 the program is linked with `-z now`, so the loader saves nothing."""
 # Expected to fail.
-import os, signal, subprocess
+import os
+import signal
+import subprocess
 from pathlib import Path
+
 from rig import SCRATCH, Cluster, cannot_tell, until, verdict
 
 program, binding = SCRATCH / "padded-records", "now" if os.environ.get("CONTROL") else "lazy"
@@ -18,7 +21,7 @@ failures = []
 with Cluster(nodes=2, cpus=1) as cluster:
     for _ in range(3):
         job = cluster.detach(program)
-        if not until(lambda: cluster.call("logs", job)[1].count("step") >= 24, 30):
+        if not until(lambda job=job: cluster.call("logs", job)[1].count("step") >= 24, 30):
             cannot_tell("the job did not print its records")
         for worker in [pid for node in cluster.nodes for pid in cluster.family(node)[1:]]:
             try:

@@ -5,6 +5,7 @@ The rank should see its channel disconnect, since `channel` says that a thread w
 on waiting, until the job is failed as stuck. With CONTROL=1 the value holds no sender, and the child panics all the same."""
 # Expected to fail.
 import os
+
 from rig import Cluster, verdict
 from rust_program import build_rust
 

@@ -8,6 +8,7 @@ threads are busy (S7). Instead the rank gets all three values and goes on waitin
 With CONTROL=1 the tasks return nothing."""
 # Expected to fail.
 import os
+
 from rig import Cluster, verdict
 from rust_program import build_rust
 

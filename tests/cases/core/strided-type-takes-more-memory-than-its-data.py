@@ -7,6 +7,7 @@ With CONTROL=1 the type has no gaps, and twice as much is sent."""
 # Expected to fail.
 import os
 from pathlib import Path
+
 from rig import Cluster, build, verdict
 
 program = build(Path(__file__).with_name("real-parts.c"))

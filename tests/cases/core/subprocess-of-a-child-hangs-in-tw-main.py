@@ -6,6 +6,7 @@ for the child itself, and waits for ever for a function to run. With CONTROL=1 t
 # Expected to fail.
 import os
 from pathlib import Path
+
 from rig import Cluster, build, verdict
 
 program = build(Path(__file__).with_name("runs-itself.c"))

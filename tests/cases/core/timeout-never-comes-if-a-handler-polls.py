@@ -6,6 +6,7 @@ With CONTROL=1 the handler does not look for a message."""
 # Expected to fail.
 import os
 from pathlib import Path
+
 from rig import Cluster, build, verdict
 
 program = build(Path(__file__).with_name("interrupted-receives.c"))

@@ -6,6 +6,7 @@ inside another value (S5, S7). Instead the child silently gets `AtLeast(30)`, an
 With CONTROL=1 the enum has no type parameter, and is refused."""
 # Expected to fail.
 import os
+
 from rig import Cluster, cannot_tell, verdict
 from rust_program import build_rust
 

@@ -15,7 +15,7 @@ import time
 from contextlib import ExitStack
 
 from file_steps import fetches_whole, finish, replicas
-from rig import SCRATCH, Cluster, cannot_tell, until, verdict
+from rig import SCRATCH, Cluster, until, verdict
 
 FS_IOC_SHUTDOWN, WITHOUT_FLUSH = 0x8004587D, 2
 cluster = Cluster(nodes=3, cpus=1)
@@ -39,7 +39,7 @@ with ExitStack() as stack:
     scrubs = 0
     while time.time() < began + 46 or not scrubs:
         before = bytes_read()
-        scrubs += bool(until(lambda: bytes_read() > before + (45 << 20), 95))
+        scrubs += bool(until(lambda before=before: bytes_read() > before + (45 << 20), 95))
         if not scrubs:
             break
     time.sleep(1)

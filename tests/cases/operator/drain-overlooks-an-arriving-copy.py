@@ -8,7 +8,14 @@ with them. The links are slow so that each copy takes seconds, as a full volume'
 """
 # Expected to fail.
 from concurrent.futures import ThreadPoolExecutor
-from operator_rig import CONTROL, fetch_fault, finished_job, nodes_with_volumes, wait_until_up
+
+from operator_rig import (
+    CONTROL,
+    fetch_fault,
+    finished_job,
+    nodes_with_volumes,
+    wait_until_up,
+)
 from rig import Cluster, cannot_tell, until, verdict
 
 MIB = 48

@@ -6,7 +6,15 @@ It may wait or fail until then. Instead both drains return 0 at once, with no co
 and the file is gone with them. With CONTROL=1 the third node stays up.
 """
 # Expected to fail.
-from operator_rig import CONTROL, fetch_fault, finished_job, nodes_with_volumes, states, stop, wait_until_up
+from operator_rig import (
+    CONTROL,
+    fetch_fault,
+    finished_job,
+    nodes_with_volumes,
+    states,
+    stop,
+    wait_until_up,
+)
 from rig import Cluster, cannot_tell, until, verdict
 
 MIB = 64

@@ -5,7 +5,14 @@
 When the forgotten node starts again, with its disk whole, it is told to delete the file. This is K2, for large files. With CONTROL=1 nothing is forgotten.
 """
 # Expected to fail.
-from operator_rig import CONTROL, fetch_fault, finished_job, nodes_with_volumes, states, wait_until_up
+from operator_rig import (
+    CONTROL,
+    fetch_fault,
+    finished_job,
+    nodes_with_volumes,
+    states,
+    wait_until_up,
+)
 from rig import Cluster, cannot_tell, until, verdict
 
 MIB = 64

@@ -11,6 +11,7 @@ With CONTROL=1 the disk has room.
 import signal
 import time
 from pathlib import Path
+
 from operator_rig import CONTROL, enter_own_mounts, fill, mount_disk, stop
 from rig import Cluster, build, cannot_tell, until, verdict
 

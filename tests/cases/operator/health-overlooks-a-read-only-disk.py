@@ -10,7 +10,15 @@ With CONTROL=1 the disk stays well.
 import subprocess
 import time
 from pathlib import Path
-from operator_rig import CONTROL, enter_own_mounts, fetch_fault, finished_job, mount_disk, wait_until_up
+
+from operator_rig import (
+    CONTROL,
+    enter_own_mounts,
+    fetch_fault,
+    finished_job,
+    mount_disk,
+    wait_until_up,
+)
 from rig import Cluster, cannot_tell, verdict
 
 MIB = 64

@@ -8,9 +8,16 @@ job fails, and its file is lost for good. With CONTROL=1 the controller is resta
 """
 # Expected to fail.
 import shutil
-import time
-from operator_rig import CONTROL, big_result, fetch_fault, nodes_with_volumes, stop, wait_for_line, wait_until_up
-from rig import SCRATCH, Cluster, cannot_tell, until, verdict
+
+from operator_rig import (
+    CONTROL,
+    big_result,
+    fetch_fault,
+    nodes_with_volumes,
+    stop,
+    wait_for_line,
+)
+from rig import SCRATCH, Cluster, until, verdict
 
 MIB = 64
 with Cluster(nodes=3) as cluster:

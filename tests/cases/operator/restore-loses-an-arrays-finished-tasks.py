@@ -8,6 +8,7 @@ So the array's whole output counts as lost. With CONTROL=1 the array is suspende
 # Expected to fail.
 import subprocess
 import time
+
 from operator_rig import CONTROL, big_result, fetch_fault, stop
 from rig import SCRATCH, Cluster, cannot_tell, until, verdict
 

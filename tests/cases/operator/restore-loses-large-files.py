@@ -7,6 +7,7 @@ If the steps change, change `back_up` and `restore` to match. With CONTROL=1 the
 """
 # Expected to fail.
 import subprocess
+
 from operator_rig import CONTROL, fetch_fault, finished_job, stop, wait_until_up
 from rig import SCRATCH, Cluster, cannot_tell, verdict
 

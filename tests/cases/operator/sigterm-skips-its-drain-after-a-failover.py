@@ -10,6 +10,7 @@ With CONTROL=1 the head is restarted without freezing first.
 import signal
 import time
 from pathlib import Path
+
 from operator_rig import CONTROL, stop, wait_for_line, wait_until_up
 from rig import Cluster, build, cannot_tell, verdict
 

@@ -5,8 +5,8 @@ asyncio takes a writing end that is readable for one whose reader has gone. A jo
 readable, so all but the first line are dropped, with status 0 and no word. Promises F4, N6 and N15.
 """
 # Expected to fail.
-from rig import verdict
 from as_job import PYTHON, run, write
+from rig import verdict
 
 script = write("lines.py", """
 import asyncio, sys

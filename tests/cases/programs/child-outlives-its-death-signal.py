@@ -4,8 +4,8 @@
 As a job the request fails with EINVAL and no notice. The child runs on, and so the job never ends. Promises N20 and N15.
 """
 # Expected to fail.
-from rig import verdict
 from as_job import compile_c, run
+from rig import verdict
 
 status, out, err = run([compile_c("parent-death-signal.c")], limit=40)
 verdict((status, out) == (0, "done\n") or "prctl" in err, f"status {status}, output {out!r}, and notices {err!r}")

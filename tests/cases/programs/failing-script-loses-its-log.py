@@ -5,8 +5,8 @@ Natively both the output and run.log end with that line. As a job `tee` is ended
 that says what went wrong is lost from both, and nothing says so. With `exit 0` the job keeps it. Promises F4 and N13.
 """
 # Expected to fail.
-from rig import SCRATCH, verdict
 from as_job import run, shipping
+from rig import SCRATCH, verdict
 
 SCRIPT = """
 exec > >(tee run.log) 2>&1

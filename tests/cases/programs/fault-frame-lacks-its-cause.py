@@ -4,8 +4,8 @@
 Linux gives 14 and the bit for a write. A job gives zeros, so the program takes its own write barrier for a crash. Promise N15.
 """
 # Expected to fail.
-from rig import verdict
 from as_job import compile_c, run
+from rig import verdict
 
 status, out, err = run([compile_c("dirty-pages.c"), "ask-the-frame"])
 verdict((status, out) == (0, "8\n"), f"status {status}, and output {out!r}")

@@ -5,8 +5,8 @@ A folder that only an input's path implies has the time 0, which a ZIP file cann
 folder of an image. Promises N12 and N2.
 """
 # Expected to fail.
-from rig import SCRATCH, verdict
 from as_job import PYTHON, run, write
+from rig import SCRATCH, verdict
 
 (SCRATCH / "data/raw").mkdir(parents=True)
 script = write("pack.py", """

@@ -4,8 +4,8 @@
 `statvfs` reports the free memory, so the check says no, though such a file can be written. Promise N10.
 """
 # Expected to fail.
-from rig import verdict
 from as_job import PYTHON, run, write
+from rig import verdict
 
 script = write("room.py", """
 import os, shutil

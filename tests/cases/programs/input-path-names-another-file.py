@@ -5,8 +5,8 @@ The folder's base name `data` takes over the path `data/a.csv`, so the job reads
 notice. It must read the file that was named by that path, or be refused. Promise N12.
 """
 # Expected to fail.
-from rig import SCRATCH, verdict
 from as_job import run, write
+from rig import SCRATCH, verdict
 
 for folder, text in (("data", "new\n"), ("backup/data", "old\n")):
     (SCRATCH / folder).mkdir(parents=True)

@@ -5,8 +5,8 @@ Each input also shows in the listing under its base name, as a second plain file
 and the count is doubled, with status 0 and no notice. Promise N12.
 """
 # Expected to fail.
-from rig import SCRATCH, verdict
 from as_job import run, shipping, write
+from rig import SCRATCH, verdict
 
 (SCRATCH / "data").mkdir()
 inputs = [word for name in "ab" for word in ("--input", write(f"data/{name}.csv", "1\n" * 100))]

@@ -5,8 +5,8 @@ Natively `find` and `os.walk` pass over the link. In a job it is a real folder w
 run is counted twice, with status 0 and no notice. Promise N12.
 """
 # Expected to fail.
-from rig import SCRATCH, verdict
 from as_job import run, shipping, write
+from rig import SCRATCH, verdict
 
 for name in ("run1", "run2"):
     (SCRATCH / "data" / name).mkdir(parents=True)

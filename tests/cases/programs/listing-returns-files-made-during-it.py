@@ -5,8 +5,8 @@ On a tmpfs and on ext4 each file is seen once. As a job, the listing also return
 so files are counted twice or more, with status 0 and no notice. Promise N9.
 """
 # Expected to fail.
-from rig import verdict
 from as_job import PYTHON, run, write
+from rig import verdict
 
 SIZES = (3, 5, 10, 20, 40, 100)
 script = write("total.py", f"""

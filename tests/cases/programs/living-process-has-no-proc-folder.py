@@ -5,8 +5,8 @@
 with a partial file, with status 0 and no notice. Promises N15 and N20.
 """
 # Expected to fail.
-from rig import verdict
 from as_job import run, shipping
+from rig import verdict
 
 SCRIPT = """
 : > parts

@@ -4,8 +4,8 @@
 A job refuses the 4,097th with ENOMEM, though memory is free. No notice or document names that limit. Promises N7 and N3.
 """
 # Expected to fail.
-from rig import verdict
 from as_job import PYTHON, run, write
+from rig import verdict
 
 script = write("bins.py", "import multiprocessing\nprint(len([multiprocessing.Lock() for _ in range(5000)]))\n")
 status, out, err = run([PYTHON, script])

@@ -7,8 +7,8 @@ the stale summary, which is delivered with status 0 and no notice. Promises N9 a
 # Expected to fail.
 import hashlib
 
-from rig import SCRATCH, verdict
 from as_job import PYTHON, run, shipping
+from rig import SCRATCH, verdict
 
 SCRIPT = f"""set -e
 head -c 8000 /dev/zero > state

@@ -5,8 +5,8 @@ As a job, `mprotect(PROT_READ)` on the program's own data returns 0 and does not
 is stale, with status 0 and no notice. Promises N20 and N15.
 """
 # Expected to fail.
-from rig import verdict
 from as_job import compile_c, run
+from rig import verdict
 
 status, out, err = run([compile_c("dirty-pages.c", "-fPIE", "-static-pie")])
 verdict((status, out) == (0, "8\n"), f"status {status}; the copy has {out.strip()} of 8 writes, with the notices {err!r}")

@@ -7,8 +7,8 @@ cannot read it, and the private one becomes readable by all. The status is 0, wi
 # Expected to fail.
 import os
 
-from rig import SCRATCH, verdict
 from as_job import run, write
+from rig import SCRATCH, verdict
 
 os.umask(0o022)
 (SCRATCH / "case").mkdir()

@@ -7,8 +7,8 @@ program spins without end. Promises N6 and N15.
 # Expected to fail.
 import subprocess
 
-from rig import SCRATCH, Cluster, verdict
 from as_job import CONTROL, PYTHON, write
+from rig import SCRATCH, Cluster, verdict
 
 script = write("count.py", """
 import os, select
@@ -22,7 +22,7 @@ while poller.poll()[0][1] & select.POLLIN:
 print(count)
 """)
 if CONTROL:
-    done = subprocess.run([PYTHON, script], cwd=SCRATCH, input="x" * 10000, capture_output=True, text=True, timeout=60)
+    done = subprocess.run([PYTHON, script], cwd=SCRATCH, input="x" * 10000, capture_output=True, text=True, timeout=60, check=False)
     status, out, err = done.returncode, done.stdout, done.stderr
 else:
     with Cluster(nodes=2, cpus=1) as cluster:

@@ -8,8 +8,8 @@ PROGRAMS.md allows such turns only "if the others only compute too". Promises N1
 # Expected to fail.
 import os
 
-from rig import verdict
 from as_job import CONTROL, run, shipping
+from rig import verdict
 
 SCRIPT = """
 for seed in 1 2; do

@@ -5,8 +5,8 @@ As a job psutil raises NoSuchProcess for the process that asks, and no notice sa
 dies with TerminatedWorkerError. Promise N3.
 """
 # Expected to fail.
-from rig import skip, verdict
 from as_job import PYTHON, natively, run, write
+from rig import skip, verdict
 
 if natively([PYTHON, "-c", "import psutil"])[0] != 0:
     skip("psutil is not installed")

@@ -5,18 +5,19 @@ In a job `$0` is the absolute path, so the script leaves /job for its shipped fo
 under /tmp it is scratch. The write succeeds, and the job ends with status 0, no file and no notice. Promises N2 and C2.
 """
 # Expected to fail.
-import subprocess, tempfile
+import subprocess
+import tempfile
 from pathlib import Path
 
-from rig import Cluster, verdict
 from as_job import CONTROL
+from rig import Cluster, verdict
 
 with tempfile.TemporaryDirectory(dir="/tmp") as folder:
     script = Path(folder, "run.sh")
     script.write_text('#!/bin/bash\nset -e\ncd "$(dirname "$0")"\necho 42 > result.txt\n')
     script.chmod(0o755)
     if CONTROL:
-        status, err = subprocess.run(["./run.sh"], cwd=folder).returncode, ""
+        status, err = subprocess.run(["./run.sh"], cwd=folder, check=False).returncode, ""
     else:
         with Cluster(nodes=2, cpus=1) as cluster:
             status, _, err = cluster.call("run", "--with", "dirname", "./run.sh", cwd=folder)

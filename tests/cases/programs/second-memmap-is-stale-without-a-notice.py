@@ -5,8 +5,8 @@ The reading view must show the stores. It is a copy and shows zeros, with status
 given, since no `write` was called. Promise N22; this is K19 without its notice.
 """
 # Expected to fail.
-from rig import verdict
 from as_job import PYTHON, run, write
+from rig import verdict
 
 script = write("views.py", """
 import numpy

@@ -5,8 +5,8 @@ Linux gives the signal to the first thread, which waits for it. A job picks the 
 times out, or never ends if it has no timeout. Promise N15.
 """
 # Expected to fail.
-from rig import verdict
 from as_job import PYTHON, run, write
+from rig import verdict
 
 script = write("supervise.py", """
 import signal, subprocess, threading, time

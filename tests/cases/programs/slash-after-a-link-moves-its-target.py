@@ -5,8 +5,8 @@ Linux refuses with ENOTDIR. A job renames the folder that the link leads to, so 
 name. `rmdir link/` likewise removes the target. Promise N9.
 """
 # Expected to fail.
-from rig import SCRATCH, verdict
 from as_job import run, shipping
+from rig import SCRATCH, verdict
 
 SCRIPT = "mkdir results; echo 1 > results/table; ln -s results current; mv current/ old; true"
 status, out, err = run(["bash", "-c", SCRIPT], shipping("mkdir", "ln", "mv"))

@@ -5,8 +5,8 @@ Each answer must be Linux's. As a job `FIONREAD` says that there are none, `shut
 edge-triggered epoll never reports a reply that comes after a half-close. No notice is given. Promises N15 and N20.
 """
 # Expected to fail.
-from rig import verdict
 from as_job import PYTHON, run, write
+from rig import verdict
 
 script = write("pairs.py", """
 import fcntl, select, socket, termios

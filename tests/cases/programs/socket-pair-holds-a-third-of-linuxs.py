@@ -5,8 +5,8 @@ That is a pair of sockets, which holds about 200 KiB on Linux, so the script end
 64 KiB, and the job hangs for ever. Promises N3 and N15.
 """
 # Expected to fail.
-from rig import verdict
 from as_job import PYTHON, run, write
+from rig import verdict
 
 script = write("result.py", """
 import multiprocessing

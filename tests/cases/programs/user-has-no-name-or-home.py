@@ -4,8 +4,8 @@
 A job has no HOME, and its user 1000 has no entry in /etc/passwd, so both raise. No notice or document says what to do. Promises N1 and N3.
 """
 # Expected to fail.
-from rig import verdict
 from as_job import PYTHON, run, write
+from rig import verdict
 
 script = write("home.py", "import getpass, pathlib\nprint(pathlib.Path.home().is_dir(), bool(getpass.getuser()))\n")
 status, out, err = run([PYTHON, script])

@@ -5,8 +5,8 @@ It must give the native answers, or say on standard error that the locale is mis
 It works on bytes instead, with status 0 and no notice. Promises N1 and N20.
 """
 # Expected to fail.
-from rig import skip, verdict
 from as_job import natively, run, shipping
+from rig import skip, verdict
 
 SCRIPT = 'name=Ångström; echo ${#name}; echo $name | wc -m; echo $name | sed "s/./x/g"; echo $name | grep -ic ångström; true'
 command, env = ["bash", "-c", SCRIPT], {"LANG": "C.UTF-8"}

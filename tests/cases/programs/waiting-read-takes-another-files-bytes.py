@@ -6,11 +6,12 @@ As a job, that `read` starts again on the file and takes 8 KiB of it, so the cou
 Promises N15 and N16.
 """
 # Expected to fail.
-import shutil, subprocess
+import shutil
+import subprocess
 from pathlib import Path
 
-from rig import SCRATCH, skip, verdict
 from as_job import run
+from rig import SCRATCH, skip, verdict
 
 if not shutil.which("javac"):
     skip("there is no JDK")

@@ -7,7 +7,7 @@ should succeed. It ends with 124 and "raise --time". CONTROL=1 takes all three n
 # Expected to fail.
 import time
 
-from queue_common import CONTROL, STEPS, info, must
+from queue_common import CONTROL, STEPS, info
 from rig import Cluster, cannot_tell, until, verdict
 
 with Cluster(nodes=3, cpus=1) as cluster:

@@ -5,12 +5,14 @@ looks for each finished job on every node. With CONTROL=1 their ends are spread 
 """
 # Expected to fail.
 # Needs root.
-import own_spaces
-import os, time
+import os
+import time
 from pathlib import Path
+
+import own_spaces  # noqa: F401
 from rig import Cluster, build, verdict
 
-NODES, TASKS = int(os.environ.get("NODES", 600)), int(os.environ.get("TASKS", 1200))
+NODES, TASKS = int(os.environ.get("NODES", "600")), int(os.environ.get("TASKS", "1200"))
 SPREAD = 15 if os.environ.get("CONTROL") else 0
 wake = build(Path(__file__).with_name("wake.c"))
 with Cluster(nodes=NODES, cpus=8) as cluster:

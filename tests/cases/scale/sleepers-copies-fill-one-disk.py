@@ -5,9 +5,13 @@ With CONTROL=1 no machine is drained.
 """
 # Expected to fail.
 # Needs root.
-import own_spaces
-import os, shutil, subprocess, time
+import os
+import shutil
+import subprocess
+import time
 from pathlib import Path
+
+import own_spaces  # noqa: F401
 from rig import Cluster, build, cannot_tell, verdict
 
 NODES, EACH, KIB, DISK_MIB = 24, 10, 1024, 160

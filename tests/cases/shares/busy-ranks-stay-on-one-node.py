@@ -7,6 +7,7 @@ would give 0.75 and 0.25.
 Instead all 8 stay on the first node for good, since every node has 8 of the job's threads. The tenants get 1 and 2 CPUs.
 The control has only the 8 busy ranks."""
 # Expected to fail.
+# Runs alone.
 from share_rig import *
 
 with Shared([1, 1, 1], {"heavy": 3, "light": 1}) as cluster:

@@ -7,6 +7,7 @@ one CPU each and links of 1 Gbit/s. The tenant has weight 9, beside one of weigh
 Instead no rank ever moves, and it has under 2 CPUs for as long as it runs. The light tenant has 1 CPU for its 0.3, but is not
 judged, since it also takes the gaps at the barriers. In the control the ranks hold 1 MiB."""
 # Expected to fail.
+# Runs alone.
 from share_rig import *
 
 with Shared([1, 1, 1], {"coupled": 9, "light": 1}, node_flags=["--link", "1Gbit"]) as cluster:

@@ -6,6 +6,7 @@ The memory is only 70% full, and one thread could go by way of the disk to make 
 
 Instead nothing moves, and the tenants get 2 and 1 CPUs for good. In the control the threads hold 1 MiB."""
 # Expected to fail.
+# Runs alone.
 from share_rig import *
 
 with Shared([2, 1], {"light": 1, "heavy": 2}, memory="1GiB") as cluster:

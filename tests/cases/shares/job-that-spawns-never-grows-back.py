@@ -6,6 +6,7 @@ weight 3, beside one of weight 1, on two nodes of one CPU. One node is drained a
 
 Instead the six stay on one node for good, and each tenant gets 1 CPU. In the control the seventh rank spawns nothing."""
 # Expected to fail.
+# Runs alone.
 from share_rig import *
 
 with Shared([1, 1], {"heavy": 3, "light": 1}, build_flags=["-DSPAWNS"]) as cluster:

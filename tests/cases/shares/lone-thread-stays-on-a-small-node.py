@@ -6,6 +6,7 @@ thread is due a whole CPU. It would have that on the large node, with one of the
 
 Instead it stays where it is for good, with 0.25 CPUs. In the control the weights are equal from the start."""
 # Expected to fail.
+# Runs alone.
 from share_rig import *
 
 with Shared([0.25, 2], {"lone": 1, "three": 1 if CONTROL else 3}) as cluster:

@@ -35,7 +35,7 @@ impl Scene {
     }
 
     fn with(nodes: usize, quota: &str, adjust: impl FnOnce(&mut Layout)) -> Self {
-        let cluster = TestCluster::with(nodes, adjust);
+        let cluster = TestCluster::with(nodes, adjust).letting_workers_crash();
         cluster.tidewater(&format!("tenant add mallory {quota}")).ok();
         let counting = launch(&behave(), 2, &["count", "1000000", "20"]);
         let checkpoint_every = Some(Duration::from_secs(1));
