@@ -9,8 +9,7 @@ use std::fs::{self, DirBuilder};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-
-const MARK: &str = "user.tidewater.output";
+use tidewater_model::output_names::MARK;
 
 #[derive(Default)]
 pub struct OwnFolders {

@@ -39,6 +39,7 @@ pub struct Leader {
     /// Rung when this disk has no room for an upload, and a majority of the controllers' disks have.
     pub lacks_room: Notify,
     pub has_store_work: Notify,
+    pub stores: crate::stores::Shared,
     /// Emptied when it is over, since the term lasts for as long as anyone holds it.
     term: Mutex<Option<Term>>,
     state: Mutex<State>,
@@ -72,6 +73,7 @@ impl Leader {
             effort,
             lacks_room,
             has_store_work: Notify::new(),
+            stores: Default::default(),
             term: Mutex::new(Some(term)),
             state,
             endpoint,

@@ -9,6 +9,8 @@ use utoipa::ToSchema;
 
 /// How many files a job's URLs may name.
 pub const MOST_REMOTE_INPUTS: usize = 10_000;
+/// The list of them is one record of the catalog, and goes to every worker.
+pub const LONGEST_LIST_BYTES: u64 = 4 << 20;
 
 /// What a job uses outside the cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -85,7 +87,32 @@ pub struct Access {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Writer {
     pub tag: String,
+    pub task: Option<u32>,
     pub folder: Url,
+    /// What nodes that have a shared `folder` mounted call its file system. Empty until that is known.
+    pub places: Vec<String>,
+}
+
+/// Who made what a store has under some name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Maker {
+    /// The name is free.
+    Nobody,
+    Unknown,
+    /// A shared folder keeps no tags.
+    Writer {
+        tag: Option<String>,
+        task: Option<u32>,
+    },
+}
+
+/// A file system that a node has mounted.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Mount {
+    pub at: Url,
+    pub kind: String,
+    /// It is of a kind that cannot be the node's own disk.
+    pub is_remote: bool,
 }
 
 /// One version of an object.
@@ -111,9 +138,35 @@ pub enum StoreError {
     /// Asking again would not help.
     #[error("{0}")]
     Refused(String),
-    /// It may work later.
+    /// The store may work later.
     #[error("{0}")]
     Unavailable(String),
+    /// The fault is a node's, and says nothing of the store.
+    #[error("{0}")]
+    Node(String),
+}
+
+impl StoreError {
+    pub fn may_pass(&self) -> bool {
+        matches!(self, Self::Unavailable(_) | Self::Node(_))
+    }
+}
+
+impl Object {
+    /// About how much it takes in a list.
+    pub fn record_bytes(&self) -> u64 {
+        (self.url.path.len() + self.version.len() + 40) as u64
+    }
+}
+
+impl Mount {
+    pub fn holds(&self, url: &Url) -> bool {
+        url.path_in(&self.at).is_some()
+    }
+
+    pub fn is_inside(&self, folder: &Url) -> bool {
+        self.at.path_in(folder).is_some_and(|path| !path.is_empty())
+    }
 }
 
 impl Stores {
@@ -125,7 +178,7 @@ impl Stores {
 impl RemoteInput {
     /// About how much it takes in a list.
     pub fn record_bytes(&self) -> u64 {
-        (self.name.len() + self.object.url.path.len() + self.object.version.len() + 40) as u64
+        self.name.len() as u64 + self.object.record_bytes()
     }
 }
 

@@ -3,13 +3,18 @@
 //! Invariant: whatever names a job chose, no two files get the same path, no file's path is another's
 //! folder, and every part of a path is short enough for a disk and safe to print. Nothing in a
 //! folder of the user's starts with a dot, since other programs take such files as their owner's orders. And
-//! nothing anywhere is called `.git`, whose settings a shell's prompt obeys as soon as one enters the folder.
+//! git takes no folder of a job's for a repository, whose settings a shell's prompt would obey as soon as one
+//! enters it. Fetching and publishing both go by this.
 
 use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::Path;
 
 const LONGEST_NAME_BYTES: usize = 255;
+/// The extended attribute of a folder that was made for a job's files, and so is not the user's own.
+pub const MARK: &str = "user.tidewater.output";
+/// They describe arrays and give no orders, and a Zarr store is useless without them.
+const ZARR_FILES: [&str; 4] = [".zarray", ".zattrs", ".zgroup", ".zmetadata"];
 
 /// The paths that have been given out, relative to the output folder.
 #[derive(Default)]
@@ -34,10 +39,9 @@ impl OutputNames {
         let (mut path, mut chosen) = (String::new(), Vec::new());
         for (index, part) in parts.iter().enumerate() {
             let is_file = index + 1 == parts.len();
-            let could_give_orders = part.starts_with('.')
-                && (part.eq_ignore_ascii_case(".git")
-                    || is_users_folder(path.trim_end_matches('/').as_ref()));
-            let shown = if could_give_orders { "_" } else { "" };
+            let folder = path.trim_end_matches('/').as_ref();
+            let shown =
+                if could_give_orders(folder, part, is_file, &is_users_folder) { "_" } else { "" };
             let mut part =
                 with_suffix(&format!("{shown}{part}").replace(char::is_control, "_"), "");
             while self.is_taken(&[&*path, &part].concat(), is_file) {
@@ -62,6 +66,24 @@ impl OutputNames {
     fn is_folder(&self, path: &str) -> bool {
         let inside = format!("{path}/");
         self.files.range(inside.clone()..).next().is_some_and(|file| file.starts_with(&inside))
+    }
+}
+
+fn could_give_orders(
+    folder: &Path,
+    name: &str,
+    is_file: bool,
+    is_users: impl Fn(&Path) -> bool,
+) -> bool {
+    let lower = name.to_ascii_lowercase();
+    // Git needs no `.git` where it finds a `HEAD`, and what else it needs there may come from another job.
+    if lower == ".git" || lower.starts_with(".tidewater-") || is_file && name == "HEAD" {
+        true
+    } else if name.starts_with('.') {
+        !(is_file && ZARR_FILES.contains(&name)) && is_users(folder)
+    } else {
+        // The user's own bare repository has settings and hooks.
+        !is_file && lower.ends_with(".git") && is_users(&folder.join(name))
     }
 }
 
@@ -91,7 +113,7 @@ mod tests {
 
     fn chosen(names: &[&str]) -> Vec<String> {
         let mut local = OutputNames::default();
-        let is_users = |folder: &Path| ["", "home"].map(Path::new).contains(&folder);
+        let is_users = |folder: &Path| ["", "home", "own.git"].map(Path::new).contains(&folder);
         let choose = |(name, thread): (&&str, u64)| {
             local.choose(name, &format!("thread-{thread}"), is_users).unwrap().join("/")
         };
@@ -116,6 +138,12 @@ mod tests {
     fn a_hidden_file_keeps_its_name_only_in_a_folder_of_the_jobs_own() {
         let names = chosen(&["a.zarr/.zarray", "home/.profile", "home/new/.cache/.lock"]);
         assert_eq!(names, ["a.zarr/.zarray", "home/_.profile", "home/new/.cache/.lock"]);
+    }
+
+    #[test]
+    fn a_job_neither_makes_a_bare_repository_nor_writes_in_the_users() {
+        let names = chosen(&["a/HEAD", "HEAD/b", "own.git/hooks/update", "new.git/c", ".zgroup"]);
+        assert_eq!(names, ["a/_HEAD", "HEAD/b", "_own.git/hooks/update", "new.git/c", ".zgroup"]);
     }
 
     #[test]

@@ -90,6 +90,7 @@ struct Node {
     is_disk_failing: std::sync::atomic::AtomicBool,
     library: blobs::Library,
     caches: stores::Caches,
+    store_turns: stores::Turns,
     session: parking_lot::Mutex<Option<session::Handle>>,
 }
 
@@ -184,6 +185,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         chunk_turns: Default::default(),
         library: blobs::Library::new(blobs, disk.clone()),
         caches: Default::default(),
+        store_turns: Default::default(),
         disk,
         is_disk_failing: Default::default(),
         session: Default::default(),

@@ -16,6 +16,10 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const LONGEST_SILENCE: Duration = Duration::from_secs(60);
 const SLOW_BYTES_PER_S: u64 = 64 << 10;
 const LONGEST_ERROR_BYTES: usize = 4096;
+/// More than a range, or a page of 1,000 keys that are all as long as can be, and escaped.
+const LONGEST_REPLY_BYTES: usize = 8 << 20;
+/// S3 refuses a request whose date is further from its own.
+const MOST_SKEW_S: u64 = 900;
 
 static TLS: LazyLock<rustls::ClientConfig> = LazyLock::new(|| {
     let mut roots = rustls::RootCertStore::empty();
@@ -49,6 +53,8 @@ pub struct Rejection {
     pub status: StatusCode,
     /// Such as `NoSuchBucket`, or empty.
     pub code: String,
+    /// By how much the reply's date differs from this machine's.
+    skew_s: u64,
 }
 
 impl HttpConnector for Connector {
@@ -76,7 +82,11 @@ async fn exchange(request: HttpRequest) -> Result<HttpResponse, HttpError> {
     if response.headers().contains_key(header::CONTENT_RANGE) {
         *response.status_mut() = StatusCode::PARTIAL_CONTENT;
     }
+    // The library would refuse the whole reply for a header that is not ASCII, though none of use can be so.
+    let plain = response.headers().iter().filter(|(_, value)| value.to_str().is_ok());
+    *response.headers_mut() = plain.map(|(name, value)| (name.clone(), value.clone())).collect();
     Ok(response.map(|body| {
+        let body = http_body_util::Limited::new(body, LONGEST_REPLY_BYTES);
         let body = tower_http::timeout::TimeoutBody::new(LONGEST_SILENCE, body);
         let broken = |error| HttpError::new_boxed(HttpErrorKind::Interrupted, error);
         object_store::client::HttpResponseBody::new(http_body_util::BodyExt::map_err(body, broken))
@@ -86,6 +96,7 @@ async fn exchange(request: HttpRequest) -> Result<HttpResponse, HttpError> {
 impl Rejection {
     async fn read(response: HttpResponse) -> Self {
         let (status, mut head) = (response.status(), Vec::new());
+        let skew_s = skew_s(&response).unwrap_or(0);
         let mut body = response.into_body().bytes_stream();
         while head.len() < LONGEST_ERROR_BYTES
             && let Some(Ok(bytes)) = body.next().await
@@ -96,16 +107,31 @@ impl Rejection {
         let code = head.split_once("<Code>").map_or("", |(_, rest)| rest);
         Self {
             status,
+            skew_s,
             code: code.chars().take_while(char::is_ascii_alphanumeric).take(64).collect(),
         }
     }
 
+    /// A reply to `HEAD` has no code.
+    pub fn blames_the_clock(&self) -> bool {
+        self.code == "RequestTimeTooSkewed"
+            || self.status == StatusCode::FORBIDDEN
+                && self.code.is_empty()
+                && self.skew_s > MOST_SKEW_S
+    }
+
     pub fn is_temporary(&self) -> bool {
-        let is_temporary = |status: u16| matches!(status, 408 | 429 | 500 | 502..=504);
+        let is_temporary = |status: u16| matches!(status, 408 | 429 | 500 | 502..600);
         is_temporary(self.status.into())
             || ["RequestTimeout", "IncompleteBody", "OperationAborted", "XAmzContentSHA256Mismatch"]
                 .contains(&&*self.code)
     }
+}
+
+fn skew_s(response: &HttpResponse) -> Option<u64> {
+    let date = response.headers().get(header::DATE)?.to_str().ok()?;
+    let theirs = chrono::DateTime::parse_from_rfc2822(date).ok()?.timestamp();
+    Some(std::time::UNIX_EPOCH.elapsed().ok()?.as_secs().abs_diff(theirs.try_into().ok()?))
 }
 
 impl fmt::Display for Rejection {

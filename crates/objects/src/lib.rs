@@ -8,7 +8,8 @@
 //! - Only an open upload can publish, so an attempt that was delayed cannot replace a later file.
 //! - No error holds a credential.
 //!
-//! Each method makes one attempt, which is safe to [repeat](retry).
+//! Each method makes one attempt, which is safe to [repeat](retry). The exception is a part in a shared folder: until
+//! the first attempt has returned, it could still write in the file, so that must never be published.
 
 mod folder;
 mod http;
@@ -21,9 +22,14 @@ use folder::SharedFile;
 use s3::S3Object;
 use std::ops::Range;
 use std::time::Duration;
-use tidewater_model::objects::{Access, AllowedStore, Object, StoreError, Url, Writer};
+use tidewater_model::objects::{
+    Access, AllowedStore, LONGEST_LIST_BYTES, Maker, Mount, Object, StoreError, Url, Writer,
+};
 
 type Result<T> = std::result::Result<T, StoreError>;
+
+/// Does a piece of blocking work, and charges somebody for it.
+pub type Payer = std::sync::Arc<dyn Fn(Box<dyn FnOnce() + '_>) + Send + Sync>;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
@@ -32,8 +38,8 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
 pub struct Location(Backend);
 
 enum Backend {
-    S3(S3Object),
-    Folder(SharedFile),
+    S3(Box<S3Object>),
+    Folder(Box<SharedFile>),
 }
 
 /// Calls the method of this name on either backend.
@@ -49,15 +55,23 @@ macro_rules! dispatch {
 impl Location {
     pub fn open(access: &Access, url: &Url) -> Result<Self> {
         Ok(Self(match (access.check(url).map_err(StoreError::Refused)?, &access.s3) {
-            (AllowedStore::Folder(root), _) => Backend::Folder(SharedFile::new(root, url)),
+            (AllowedStore::Folder(root), _) => Backend::Folder(SharedFile::new(root, url).into()),
             (AllowedStore::Endpoint(endpoint), config) => {
                 let config = config.as_ref().expect("its endpoint was checked");
-                Backend::S3(S3Object::new(endpoint, config, url)?)
+                Backend::S3(S3Object::new(endpoint, config, url)?.into())
             }
         }))
     }
 
-    /// This file, or all that lie below this folder. It stops once it has found more than `most`.
+    /// What this node has mounted above and in the allowed folder.
+    pub fn mounts(&self) -> Result<Vec<Mount>> {
+        match &self.0 {
+            Backend::S3(_) => Ok(Vec::new()),
+            Backend::Folder(file) => file.mounts(),
+        }
+    }
+
+    /// This file, or all that lie below this folder. More than `most` are refused.
     pub async fn list(&self, most: usize) -> Result<Vec<Object>> {
         dispatch!(self.list(most))
     }
@@ -84,8 +98,34 @@ impl Location {
     }
 
     /// Must be done to a writer's folder before it writes there. It fails if that is not allowed.
-    pub async fn prepare(&self, writer: Writer) -> Result<()> {
+    /// Returns this node's name for a shared folder's [place](Writer::places).
+    pub async fn prepare(&self, writer: Writer) -> Result<String> {
         dispatch!(self.prepare(writer))
+    }
+
+    /// The same name, if this node sees what another has prepared.
+    pub async fn witness(&self, writer: Writer) -> Result<String> {
+        match &self.0 {
+            Backend::S3(_) => Ok(String::new()),
+            Backend::Folder(folder) => on_thread(folder, |it| it.witness(writer)).await,
+        }
+    }
+
+    /// From here on, a node that does not have the writer's folder mounted does nothing.
+    #[must_use]
+    pub fn for_writer(self, writer: &Writer) -> Self {
+        match self.0 {
+            Backend::Folder(file) => Self(Backend::Folder(file.for_writer(writer).into())),
+            Backend::S3(_) => self,
+        }
+    }
+
+    #[must_use]
+    pub fn paid_by(mut self, payer: Payer) -> Self {
+        if let Backend::Folder(file) = &mut self.0 {
+            file.payer = Some(payer);
+        }
+        self
     }
 
     /// Undoes [`Self::prepare`].
@@ -96,12 +136,8 @@ impl Location {
         }
     }
 
-    /// Whether this writer is known to have published the file.
-    pub async fn is_published(&self, writer: Writer) -> Result<bool> {
-        match &self.0 {
-            Backend::S3(object) => object.is_published(writer).await,
-            Backend::Folder(_) => Ok(false),
-        }
+    pub async fn maker(&self) -> Result<Maker> {
+        dispatch!(self.maker())
     }
 
     /// Begins an upload in parts, and returns its id. Any node can carry it on.
@@ -135,26 +171,59 @@ impl Location {
     }
 }
 
+/// The files that have been found so far.
+#[derive(Default)]
+struct Listing {
+    files: Vec<Object>,
+    bytes: u64,
+}
+
+impl Listing {
+    fn add(&mut self, file: Object, most: usize) -> Result<()> {
+        self.bytes += file.record_bytes();
+        self.files.push(file);
+        check_listing(self.files.len(), self.bytes, most)
+    }
+}
+
+/// Refuses a list of more than `most` files, or of too many bytes.
+pub fn check_listing(files: usize, bytes: u64, most: usize) -> Result<()> {
+    if files > most || bytes > LONGEST_LIST_BYTES {
+        return Err(StoreError::Refused(format!(
+            "the job's URLs name more than {most} files, or their names are too long together; \
+             name smaller folders, or split the job"
+        )));
+    }
+    Ok(())
+}
+
 /// A shared folder may hang.
 async fn on_thread<T: Send + 'static>(
     file: &SharedFile,
     work: impl FnOnce(&SharedFile) -> std::io::Result<T> + Send + 'static,
 ) -> Result<T> {
     let file = file.clone();
-    let done = tokio::task::spawn_blocking(move || work(&file).map_err(|it| file.explain(it)));
+    let (outcome, done) = tokio::sync::oneshot::channel();
+    tokio::task::spawn_blocking(move || {
+        let work = || drop(outcome.send(work(&file).map_err(|it| file.explain(it))));
+        match &file.payer {
+            Some(payer) => payer(Box::new(work)),
+            None => work(),
+        }
+    });
     done.await.map_err(|error| StoreError::Unavailable(error.to_string()))?
 }
 
-/// Repeats `attempt`, with a growing and random pause, for as long as the store is unavailable and
+/// Repeats `attempt`, with a growing and random pause, for as long as its error may pass and
 /// `carries_on` says so.
 pub async fn retry<T, Attempt: Future<Output = Result<T>>>(
     mut attempt: impl FnMut() -> Attempt,
-    mut carries_on: impl FnMut(&str) -> bool,
+    mut carries_on: impl FnMut(&StoreError) -> bool,
 ) -> Result<T> {
     let mut backoff = FIRST_BACKOFF;
     loop {
         match attempt().await {
-            Err(StoreError::Unavailable(why)) if carries_on(&why) => {}
+            Err(error) if error.may_pass() && carries_on(&error) => {}
             outcome => return outcome,
         }
         tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;

@@ -6,8 +6,9 @@ use crate::records::JobStores;
 use crate::state::Scope;
 use crate::stores::{RETRY_BRIEFLY_FOR, StoreClient, listing};
 use futures::future::OptionFuture;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
-use tidewater_model::objects::{Access, Stores, Url};
+use tidewater_model::objects::{Access, StoreError, Stores, Url};
 use tidewater_model::{JobId, TenantId};
 use tidewater_protocol::wire::stores::StoreOp;
 use tokio::time::{Instant, timeout};
@@ -34,11 +35,22 @@ pub async fn check(
         access.allowed.extend(all.flat_map(str::parse));
     }
     asked.urls().try_for_each(|url| access.check(url).map(drop)).map_err(Error::Forbidden)?;
-    let stores =
-        JobStores { tenant, access, inputs: asked.inputs, listed: None, output: asked.output };
-    let began = Instant::now();
-    let carries_on = |_: &str| began.elapsed() < RETRY_BRIEFLY_FOR;
-    let client = StoreClient::new(&caller.leader, &stores, JobId(rand::random()), &carries_on);
+    let stores = JobStores {
+        tenant,
+        access,
+        inputs: asked.inputs,
+        listed: None,
+        output: asked.output,
+        places: Vec::new(),
+    };
+    let (began, failures) = (Instant::now(), AtomicUsize::new(0));
+    // One slow failure may still be only that of one node's way to the store.
+    let carries_on = |error: &StoreError| {
+        matches!(error, StoreError::Node(_))
+            || failures.fetch_add(1, Ordering::Relaxed) == 0
+            || began.elapsed() < RETRY_BRIEFLY_FOR
+    };
+    let client = StoreClient::new(&caller.leader, &stores, None, &carries_on);
     let list = async {
         if waits_for_others {
             return Ok(None);
@@ -47,9 +59,12 @@ pub async fn check(
         let _turn = OptionFuture::from(limits.map(|it| it.store_listings.acquire())).await;
         listing::list(&client).await.map(Some)
     };
+    let mut places = Vec::new();
     let try_output = async {
         let Some(folder) = &stores.output else { return Ok(()) };
-        client.call(folder, StoreOp::Prepare).await?;
+        let writer = stores.writer(JobId(rand::random()), None);
+        let client = StoreClient::new(&caller.leader, &stores, writer, &carries_on);
+        places = client.find_places(folder).await?;
         client.call(folder, StoreOp::CleanUp).await.map(drop)
     };
     let (listed, tried) = tokio::join!(timeout(TIMEOUT, list), timeout(TIMEOUT, try_output));
@@ -59,5 +74,5 @@ pub async fn check(
     tried
         .unwrap_or(Ok(()))
         .map_err(|why| Error::Refused(format!("cannot write the output: {why}")))?;
-    Ok(Some(JobStores { listed, ..stores }))
+    Ok(Some(JobStores { listed, places, ..stores }))
 }

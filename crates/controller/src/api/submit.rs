@@ -51,6 +51,7 @@ pub async fn submit(caller: Caller, Json(submit): Json<Submit>) -> Result<Json<J
     };
     let queues = submit.batch.queue || terms.array.is_some() || !after.is_empty();
     let stores = super::stores::check(&caller, tenant, &submit.stores, !after.is_empty()).await?;
+    let queues = queues || stores.as_ref().is_some_and(|it| it.listed.is_none());
     let digests = [submit.program].into_iter().chain(submit.inputs.iter().map(|it| it.digest));
     let digests = Vec::from_iter(digests);
     let sizes = keep_again(&caller, Some(tenant), &digests).await?;

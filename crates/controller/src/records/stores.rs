@@ -1,10 +1,10 @@
-//! What a job has in users' stores. It holds credentials, so it is deleted when the job ends.
+//! What a job has in users' stores. It holds credentials, so it is deleted once the job has ended and has no upload open.
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tidewater_model::TenantId;
-use tidewater_model::objects::{Access, InputUrl, RemoteInput, Url};
+use tidewater_model::objects::{Access, InputUrl, RemoteInput, Url, Writer};
+use tidewater_model::{JobId, TenantId};
 
 /// The tasks of an array share their array's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -15,6 +15,9 @@ pub struct JobStores {
     /// The versions that every thread reads. It is set once, before any of them starts.
     pub listed: Option<Arc<[RemoteInput]>>,
     pub output: Option<Url>,
+    /// See [`Writer::places`].
+    #[serde(default)]
+    pub places: Vec<String>,
 }
 
 /// How far a job's files have been published.
@@ -28,6 +31,13 @@ pub struct Publication {
     /// Those that have been begun, and neither completed nor aborted.
     pub uploads: BTreeMap<Url, String>,
     pub is_complete: bool,
+}
+
+impl JobStores {
+    pub fn writer(&self, job: JobId, task: Option<u32>) -> Option<Writer> {
+        let (tag, places) = (job.to_string(), self.places.clone());
+        Some(Writer { tag, task, folder: self.output.clone()?, places })
+    }
 }
 
 impl Publication {

@@ -46,6 +46,7 @@ impl State {
         }
         state.rejoin_tasks().context("a task has no array")?;
         state.refill_queue();
+        state.resume_sweeps();
         let has_threads = |history: &History| history.end.is_none() && !history.is_queued;
         for (&id, job) in state.jobs.iter().filter(|(_, job)| has_threads(&job.history)) {
             let (spec, recoveries) = (&job.submission.job, job.history.recoveries);

@@ -6,10 +6,10 @@
 use super::State;
 use crate::error::{Error, Result};
 use crate::records::{JobStores, Key, Publication};
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
-use tidewater_model::objects::{AllowedStore, RemoteInput, StoreError, Url};
+use tidewater_model::objects::{Access, AllowedStore, RemoteInput, StoreError, Url};
 use tidewater_model::{JobId, JobRef, TenantId};
 use tidewater_protocol::directory::Outcome;
 use tidewater_protocol::ending::Event;
@@ -17,6 +17,10 @@ use tidewater_protocol::wire::control::Reply;
 
 /// Trouble that lasts is told again well within this.
 const TROUBLE_SHOWN_FOR: Duration = Duration::from_secs(6);
+/// An array starts no task while so many of its tasks have yet to publish, since those hold no quota.
+const MOST_PUBLISHING_TASKS: usize = 128;
+/// How many nodes a call has to choose from.
+const SAMPLED_NODES: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Stores {
@@ -26,6 +30,10 @@ pub(super) struct Stores {
     pub publications: BTreeMap<JobId, Publication>,
     /// Each array's tasks, in the order in which they began to publish.
     pub publishers: BTreeMap<JobId, Vec<u32>>,
+    /// Each array's tasks that have begun to publish, and have not ended.
+    publishing_tasks: BTreeMap<JobId, BTreeSet<JobId>>,
+    /// Jobs that ended while they published. They keep their records until their uploads are closed.
+    abandoned: BTreeSet<JobId>,
     /// Each task of an array fails of this as it starts.
     listing_errors: BTreeMap<JobId, StoreError>,
     /// What this leader has begun, or is about to.
@@ -39,6 +47,8 @@ pub(super) struct Stores {
 pub enum StoreWork {
     List,
     Publish(JobRef),
+    /// Closes what an ended job has left open.
+    Sweep,
 }
 
 impl Stores {
@@ -49,6 +59,12 @@ impl Stores {
 
     pub fn record_bytes(&self, counts: impl Fn(TenantId) -> bool) -> u64 {
         self.jobs.iter().filter(|(_, it)| counts(it.tenant)).map(|(job, _)| self.sizes[job]).sum()
+    }
+
+    fn abandon(&mut self, job: JobId) {
+        if self.jobs.contains_key(&job) && self.abandoned.insert(job) {
+            self.due.push((job, StoreWork::Sweep));
+        }
     }
 
     fn begin(&mut self, job: JobId, work: StoreWork) {
@@ -74,12 +90,37 @@ impl State {
         let publishers = self.stores.publishers.remove(&job).unwrap_or_default();
         (0..publishers.len()).for_each(|nth| self.writes.delete(Key::Publisher(job, nth)));
         self.stores.begun.remove(&(job, StoreWork::List));
-        if self.stores.publications.contains_key(&job) {
+        self.stores.begun.remove(&(job, self.publishing_of(job)));
+        self.stores.publishing_tasks.remove(&job);
+        let Some((owner, stores)) = self.stores_of(job) else { return };
+        if self.stores.publishing_tasks.get_mut(&owner).is_some_and(|it| it.remove(&job)) {
+            self.review_readiness(owner);
+        }
+        if self.stores.publications.get(&job).is_none_or(|it| it.is_complete) {
+            return self.drop_stores(job);
+        }
+        let stores = Arc::unwrap_or_clone(stores);
+        self.save_stores(job, JobStores { inputs: Vec::new(), listed: None, ..stores });
+        self.stores.abandon(job);
+    }
+
+    pub(super) fn resume_sweeps(&mut self) {
+        let ended = self.stores.publications.keys().filter(|&&job| !self.uses_stores(job));
+        Vec::from_iter(ended.copied()).into_iter().for_each(|job| self.stores.abandon(job));
+    }
+
+    /// Whether a late request of an ended job could still replace this file.
+    pub fn has_abandoned_upload(&self, access: &Access, url: &Url) -> bool {
+        self.stores.abandoned.iter().any(|job| {
+            self.stores.publications[job].uploads.contains_key(url)
+                && self.stores.jobs[job].access.store_of(url) == access.store_of(url)
+        })
+    }
+
+    pub fn drop_stores(&mut self, job: JobId) {
+        self.stores.abandoned.remove(&job);
+        if self.stores.publications.remove(&job).is_some() {
             self.writes.delete(Key::Publication(job));
-            // Otherwise its publisher has yet to abort its uploads.
-            if !self.stores.begun.contains(&(job, self.publishing_of(job))) {
-                self.stores.publications.remove(&job);
-            }
         }
         self.stores.sizes.remove(&job);
         if self.stores.jobs.remove(&job).is_some() {
@@ -100,16 +141,40 @@ impl State {
         Some((owner, self.stores.jobs.get(&owner)?.clone()))
     }
 
-    /// Inputs that were not listed at submission are listed when a node first needs them.
+    /// Why a queued job that could otherwise start, or an array's next task, has to wait.
+    pub(super) fn wait_for_stores(&self, job: JobId) -> Option<String> {
+        let publishing = self.stores.publishing_tasks.get(&job).map_or(0, BTreeSet::len);
+        let why = match self.is_unlisted(job) {
+            true => "its inputs are being listed",
+            false if publishing >= MOST_PUBLISHING_TASKS => {
+                "its earlier tasks have yet to publish their files"
+            }
+            false => return None,
+        };
+        self.store_trouble(job).or_else(|| Some(why.into()))
+    }
+
+    fn is_unlisted(&self, job: JobId) -> bool {
+        self.stores.jobs.get(&job).is_some_and(|it| it.listed.is_none() && !it.inputs.is_empty())
+            && !self.stores.listing_errors.contains_key(&job)
+    }
+
+    /// Inputs that were not listed at submission are listed before the job leaves the queue.
+    pub(super) fn list_inputs(&mut self, job: JobId) {
+        if self.is_unlisted(job) {
+            self.stores.begin(job, StoreWork::List);
+        }
+    }
+
     pub fn remote_inputs(&mut self, sender: &str, job: JobId) -> Result<Reply> {
         self.check_session(sender)?;
         let not_yet = || Error::Unavailable(format!("job {job} has no list of remote inputs"));
         let (owner, stores) = self.stores_of(job).ok_or_else(not_yet)?;
         if let Some(error) = self.stores.listing_errors.get(&owner) {
             self.on_store_error(job, error.clone());
-        } else if stores.listed.is_none() {
-            self.stores.begin(owner, StoreWork::List);
         }
+        // 8d25f939 started jobs before it had listed their inputs.
+        self.list_inputs(owner);
         Ok(Reply::RemoteInputs(stores.access.clone(), stores.listed.clone().ok_or_else(not_yet)?))
     }
 
@@ -127,6 +192,13 @@ impl State {
                 JobStores { listed: Some(listed), ..Arc::unwrap_or_clone(stores) },
             ),
             Err(error) => _ = self.stores.listing_errors.insert(job, error),
+        }
+        self.review_readiness(job);
+    }
+
+    pub fn record_places(&mut self, job: JobId, places: Vec<String>) {
+        if let Some((owner, stores)) = self.stores_of(job).filter(|it| it.1.places.is_empty()) {
+            self.save_stores(owner, JobStores { places, ..Arc::unwrap_or_clone(stores) });
         }
     }
 
@@ -157,6 +229,10 @@ impl State {
             self.writes.put(Key::Publisher(array, earlier_tasks), &task);
             self.change_publication(job, |it| Publication { earlier_tasks, ..it });
         }
+        if let Some(task) = self.jobs[&job].submission.job.task {
+            self.stores.publishing_tasks.entry(task.array).or_default().insert(job);
+            self.review_readiness(task.array);
+        }
         self.stores.begin(job, self.publishing_of(job));
     }
 
@@ -170,10 +246,10 @@ impl State {
         change: impl FnOnce(Publication) -> Publication,
     ) -> Publication {
         let changed = change(self.stores.publications.remove(&job).unwrap_or_default());
-        if self.uses_stores(job) {
+        if self.uses_stores(job) || self.stores.abandoned.contains(&job) {
             self.writes.put(Key::Publication(job), &changed);
+            self.stores.publications.insert(job, changed.clone());
         }
-        self.stores.publications.insert(job, changed.clone());
         changed
     }
 
@@ -182,9 +258,8 @@ impl State {
     }
 
     pub fn end_publication(&mut self, job: JobId, outcome: Result<(), StoreError>) {
-        self.stores.begun.retain(|&(other, work)| other != job || work == StoreWork::List);
         match outcome {
-            _ if !self.uses_stores(job) => _ = self.stores.publications.remove(&job),
+            _ if !self.uses_stores(job) => {}
             Ok(()) => {
                 self.change_publication(job, |it| Publication { is_complete: true, ..it });
                 self.release_successes();
@@ -205,13 +280,24 @@ impl State {
 
     pub fn take_store_work(&mut self) -> Vec<(JobId, Arc<JobStores>, StoreWork)> {
         let due = std::mem::take(&mut self.stores.due).into_iter();
-        due.filter_map(|(job, work)| Some((job, self.stores_of(job)?.1, work))).collect()
+        let stores = |job, work| match work {
+            StoreWork::Sweep => self.stores.jobs.get(&job).cloned(),
+            _ => Some(self.stores_of(job)?.1),
+        };
+        due.filter_map(|(job, work)| Some((job, stores(job, work)?, work))).collect()
     }
 
-    pub fn any_node_for_stores(&self) -> Option<String> {
+    /// Some of those that are up, in a random order but for those that drain, which come last.
+    pub fn nodes_for_stores(&self) -> Vec<String> {
         let up = self.nodes.values().filter(|node| node.seat().is_some());
-        let usable = up.clone().filter(|node| node.is_usable()).choose(&mut rand::rng());
-        Some(usable.or_else(|| up.choose(&mut rand::rng()))?.member.spec.contact())
+        let mut nodes = up.choose_multiple(&mut rand::rng(), SAMPLED_NODES);
+        nodes.shuffle(&mut rand::rng());
+        nodes.sort_by_key(|node| !node.is_usable());
+        nodes.into_iter().map(|node| node.member.spec.contact()).collect()
+    }
+
+    pub fn has_one_node(&self) -> bool {
+        self.nodes.len() == 1
     }
 
     /// Says whether the job still needs its store.
@@ -224,7 +310,9 @@ impl State {
     pub fn on_store_error(&mut self, job: JobId, error: StoreError) {
         match error {
             _ if !self.uses_stores(job) => {}
-            StoreError::Unavailable(why) => _ = self.note_store_trouble(job, &why),
+            StoreError::Unavailable(why) | StoreError::Node(why) => {
+                _ = self.note_store_trouble(job, &why)
+            }
             error => self.step_ending(job, &Event::Abort(Outcome::Broken(error.to_string()))),
         }
     }

@@ -1,17 +1,22 @@
 //! Finds the size and version of each of a job's remote inputs.
 
-use super::StoreClient;
-use futures::stream::{self, StreamExt, TryStreamExt};
+use super::client::{StoreClient, odd_reply};
+use super::mounts::remote_depth;
+use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tidewater_model::objects::{InputUrl, MOST_REMOTE_INPUTS, RemoteInput, StoreError};
+use std::time::Duration;
+use tidewater_model::objects::{
+    InputUrl, LONGEST_LIST_BYTES, MOST_REMOTE_INPUTS, Mount, RemoteInput, StoreError, Url,
+};
 use tidewater_protocol::wire::stores::{StoreOp, StoreReply};
 
 const URLS_AT_ONCE: usize = 16;
 /// It keeps sums of sizes from overflowing, whatever a store says.
 const LARGEST_BYTES: u64 = 1 << 46;
-/// The list is one record of the catalog, and goes to every worker.
-const LONGEST_LIST_BYTES: u64 = 4 << 20;
+const LIST: StoreOp = StoreOp::List { most: MOST_REMOTE_INPUTS };
+/// How long nodes are waited for, if their mounts could not show more than the others'.
+const GRACE: Duration = Duration::from_secs(5);
 
 /// The smallest come first, since only so many can be mapped.
 pub async fn list(client: &StoreClient<'_>) -> Result<Arc<[RemoteInput]>, StoreError> {
@@ -31,16 +36,77 @@ pub async fn list(client: &StoreClient<'_>) -> Result<Arc<[RemoteInput]>, StoreE
     Ok(inputs.into())
 }
 
+/// Nodes whose mounts differ each list it. One that lacks a mount sees less, so the fullest view counts.
+async fn list_shared(client: &StoreClient<'_>, url: &Url) -> Result<StoreReply, StoreError> {
+    let lane = client.lane(url);
+    let _turn = if url.is_folder() { Some(lane.listings.acquire().await) } else { None };
+    let mut awaited = Arc::unwrap_or_clone(client.survey(url).await?);
+    let list = |(mounts, nodes): (Vec<Mount>, Vec<String>)| async move {
+        (mounts, client.ask_in_turn(nodes, url, &LIST).await)
+    };
+    let mut listings = FuturesUnordered::from_iter(awaited.clone().into_iter().map(list));
+    let (mut best, mut trouble) = (None, odd_reply());
+    loop {
+        match tokio::time::timeout(GRACE, listings.next()).await {
+            Ok(Some((_, Err(error)))) if error.may_pass() => trouble = error,
+            Ok(Some((mounts, listed))) => {
+                let nodes = awaited.remove(&mounts).map_or(0, |nodes| nodes.len());
+                let view = View { mounts, nodes, listed };
+                best = best.into_iter().chain([view]).max_by_key(|it| it.fullness(url));
+            }
+            lull => {
+                let is_enough =
+                    |best: &mut View| awaited.keys().all(|mounts| best.covers(mounts, url));
+                if let Some(best) = best.take_if(is_enough) {
+                    return best.listed;
+                } else if lull.is_ok() {
+                    return Err(trouble);
+                }
+            }
+        }
+    }
+}
+
+/// What the nodes with these mounts find at a URL.
+struct View {
+    mounts: Vec<Mount>,
+    nodes: usize,
+    listed: Result<StoreReply, StoreError>,
+}
+
+impl View {
+    fn fullness(&self, url: &Url) -> impl Ord + use<> {
+        let mut inner = self.mounts.iter().filter(|it| it.is_inside(url));
+        let remote =
+            (remote_depth(&self.mounts, url), inner.clone().filter(|it| it.is_remote).count());
+        let files = match &self.listed {
+            Ok(StoreReply::Objects(all)) => all.len(),
+            // The cause may lie in a mount that others lack.
+            Err(StoreError::Refused(_)) if inner.next().is_some() => usize::MAX,
+            _ => 0,
+        };
+        (remote, files, self.nodes)
+    }
+
+    /// Whether nodes with the `others` mounts can see nothing that these cannot.
+    fn covers(&self, others: &[Mount], url: &Url) -> bool {
+        let mut relevant = others.iter().filter(|it| it.holds(url) || it.is_inside(url));
+        relevant.all(|other| {
+            self.mounts.iter().any(|it| it.at == other.at && it.is_remote >= other.is_remote)
+        })
+    }
+}
+
 async fn list_one(
     client: &StoreClient<'_>,
     input: &InputUrl,
 ) -> Result<Vec<RemoteInput>, StoreError> {
     let InputUrl { name, url } = input;
-    let StoreReply::Objects(objects) =
-        client.call(url, StoreOp::List { most: MOST_REMOTE_INPUTS }).await?
-    else {
-        return Err(super::odd_reply());
+    let listed = match url.bucket() {
+        Some(_) => client.call(url, LIST).await,
+        None => tidewater_objects::retry(|| list_shared(client, url), client.carries_on).await,
     };
+    let StoreReply::Objects(objects) = listed? else { return Err(odd_reply()) };
     if objects.is_empty() {
         return Err(StoreError::Refused(format!("there are no files in {url}")));
     } else if let Some(huge) = objects.iter().find(|object| object.bytes > LARGEST_BYTES) {

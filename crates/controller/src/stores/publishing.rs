@@ -4,72 +4,81 @@
 //! nodes read the chunks and send them. The catalog has how far that has got and which uploads are open, so a new
 //! leader aborts those, and goes on from there.
 //!
-//! Invariant: every file, however small, goes by an upload that is closed before the job ends. A node that was paused
-//! can then do nothing with an old request, whereas a plain `PUT` would replace a later job's file.
+//! Invariant: every file, however small, goes by an upload that is on record until it is closed. A node that was paused
+//! can then do nothing with an old request, whereas a plain `PUT` would replace a later job's file. The uploads of a
+//! job that is made to end are swept up, and until then no other job publishes under their names.
 
-use super::StoreClient;
+use super::client::{Result, StoreClient, odd_reply};
+use super::lanes::PARTS_AT_ONCE;
+use super::names::Wish;
 use crate::error::Error;
 use crate::output::{File, Files, Piece, Pieces};
 use crate::records::Publication;
 use crate::store::Segment;
 use futures::FutureExt;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use tidewater_model::objects::{StoreError, Url};
+use std::{collections::BTreeSet, time::Duration};
+use tidewater_model::objects::{Maker, StoreError, Url};
 use tidewater_model::{JobId, JobRef, ThreadId, api::OutputFile};
 use tidewater_protocol::wire::stores::{Source, StoreOp, StoreReply};
-use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 /// S3 takes at most this many parts, and all but the last must have 5 MiB.
 const MOST_PARTS: u64 = 10_000;
 const LEAST_PART_BYTES: u64 = 8 << 20;
-/// For each tenant. A larger part counts for more.
-pub const PARTS_AT_ONCE: usize = 16;
 const FILES_AT_ONCE: usize = 16;
+/// What is left once every upload is closed is only litter.
+const CLEAN_UP_WITHIN: Duration = Duration::from_secs(30);
+/// A store that stays away for longer is taken to be gone.
+const SWEEP_WITHIN: Duration = Duration::from_secs(7 * 24 * 3600);
 
-type Result<T> = std::result::Result<T, StoreError>;
-
-#[derive(Clone, Copy)]
 pub struct Publisher<'a> {
     pub client: StoreClient<'a>,
     pub job: JobId,
     /// As users name the job.
     pub target: JobRef,
     pub folder: &'a Url,
-    pub parts: &'a Semaphore,
 }
 
 impl Publisher<'_> {
-    pub async fn run(self) -> Result<()> {
-        let attempt = || async move {
+    pub async fn run(mut self) -> Result<()> {
+        if self.folder.bucket().is_none() && self.client.stores.places.is_empty() {
+            let places = self.client.find_places(self.folder).await?;
+            self.client
+                .leader
+                .decide(|state| state.record_places(self.job, places.clone()))
+                .await?;
+            self.client.writer.as_mut().expect("the job has an output").places = places;
+        }
+        let attempt = || async {
             self.publish_rest().await.map_err(|error| match error {
                 StoreError::Missing(url) => {
-                    StoreError::Unavailable(format!("the upload of {url} has vanished"))
+                    StoreError::Unavailable(format!("the upload of {url} must begin again"))
                 }
                 other => other,
             })
         };
-        let outcome = tidewater_objects::retry(attempt, self.client.carries_on).await;
-        // What is left over is only litter, so this gets a few attempts.
-        let deadline = tokio::time::Instant::now() + super::RETRY_BRIEFLY_FOR;
-        let carries_on = &|_: &str| tokio::time::Instant::now() < deadline;
-        let client = StoreClient { carries_on, ..self.client };
-        _ = Publisher { client, ..self }.abort_uploads().await;
-        _ = client.call(self.folder, StoreOp::CleanUp).await;
-        outcome
+        tidewater_objects::retry(attempt, self.client.carries_on).await?;
+        sweep(&self.client, self.job, self.folder).await;
+        Ok(())
     }
 
-    async fn publish_rest(self) -> Result<()> {
+    async fn publish_rest(&self) -> Result<()> {
         let before = self.record(|it| Publication { attempts: it.attempts + 1, ..it }).await?;
         let is_repeat = before.attempts > 1;
-        self.abort_uploads().await?;
+        abort_uploads(&self.client, self.job).await?;
         self.client.call(self.folder, StoreOp::Prepare).await?;
         let (mut listing, segments) = self.client.leader.list_files(self.target.job).await?;
         // This takes as long as the names are, so the leader's decisions must not wait for it.
-        let choose = || self.choose_urls(&mut listing, before.earlier_tasks);
-        let (files, segments) = (tokio::task::block_in_place(choose)?, &segments);
+        let choose = || self.choose_names(&mut listing, before.earlier_tasks);
+        let (names, files): (Vec<_>, Vec<_>) =
+            tokio::task::block_in_place(choose)?.into_iter().unzip();
         drop(listing);
-        let rest = files.into_iter().skip(before.published_files);
-        let rest = Vec::from_iter(rest.map(|(url, about, file)| async move {
+        let (names, segments) = (self.guard_names(&names).await?, &segments);
+        let taken = &BTreeSet::from_iter(names.iter().map(|name| name.among_tasks.clone()));
+        let rest = names.into_iter().zip(files).skip(before.published_files);
+        let rest = Vec::from_iter(rest.map(|(name, (about, file))| async move {
+            let (url, _claim) = self.claim_url(&name, taken).await?;
             match is_repeat && self.is_published(&url).await? {
                 true => Ok(()),
                 false => self.publish(&url, about, file, segments).await,
@@ -99,24 +108,11 @@ impl Publisher<'_> {
         if is_wanted { Ok(()) } else { Err(StoreError::Refused("the job has ended".into())) }
     }
 
-    async fn abort_uploads(&self) -> Result<()> {
-        for (url, upload) in self.client.leader.decide_at_once(|state| state.open_uploads(self.job))
-        {
-            if let Err(error @ StoreError::Unavailable(_)) =
-                self.client.call(&url, StoreOp::Abort { upload }).await
-            {
-                return Err(error);
-            }
-            _ = self.record(|it| it.with_upload(&url, None)).await;
-        }
-        Ok(())
-    }
-
-    fn choose_urls(
+    fn choose_names(
         &self,
         listing: &mut Files,
         earlier_tasks: usize,
-    ) -> Result<Vec<(Url, OutputFile, File)>> {
+    ) -> Result<Vec<(Wish, (OutputFile, File))>> {
         let JobRef { job, task } = self.target;
         let earlier =
             self.client.leader.decide_at_once(|state| state.first_publishers(job, earlier_tasks));
@@ -126,7 +122,7 @@ impl Publisher<'_> {
             let name = name.ok_or_else(|| format!("the name {given:?} leads out of the folder"))?;
             file.check_size(given)?;
             let about = listing.describe((task, ThreadId(thread)), given, file);
-            Ok((self.folder.join(&name)?, about, file.clone()))
+            Ok((Wish { thread, own: given.into(), among_tasks: name }, (about, file.clone())))
         };
         listing
             .of_task(task)
@@ -136,46 +132,62 @@ impl Publisher<'_> {
             .collect()
     }
 
+    pub(super) async fn maker(&self, url: &Url) -> Result<Maker> {
+        let reply = self.client.call(url, StoreOp::Maker).await?;
+        if let StoreReply::Maker(maker) = reply { Ok(maker) } else { Err(odd_reply()) }
+    }
+
     async fn is_published(&self, url: &Url) -> Result<bool> {
-        let reply = self.client.call(url, StoreOp::IsPublished).await?;
-        Ok(matches!(reply, StoreReply::IsPublished(true)))
+        let ours = Some(self.job.to_string());
+        Ok(matches!(self.maker(url).await?, Maker::Writer { tag, .. } if tag == ours))
+    }
+
+    async fn outlast_ended_jobs(&self, url: &Url) -> Result<()> {
+        let StoreClient { leader, stores, carries_on, .. } = self.client;
+        let look = || async {
+            match leader.decide_at_once(|state| state.has_abandoned_upload(&stores.access, url)) {
+                true => Err(StoreError::Unavailable(format!(
+                    "an ended job's upload of {url} is still open"
+                ))),
+                false => Ok(()),
+            }
+        };
+        tidewater_objects::retry(look, carries_on).await
     }
 
     async fn publish(
-        self,
+        &self,
         url: &Url,
         about: OutputFile,
         file: File,
         segments: &[Segment],
     ) -> Result<()> {
-        let (client, OutputFile { mode, folder_modes, .. }) = (self.client, about);
+        let (client, OutputFile { mode, folder_modes, .. }) = (&self.client, about);
+        self.outlast_ended_jobs(url).await?;
+        let lane = &client.lane(url);
         let part_bytes = part_bytes(file.bytes);
         let pieces = Pieces::new(client.leader.store.clone(), segments.into(), file.records);
         let cutter = Cutter { pieces, rest: None, left_bytes: file.bytes };
         let StoreReply::Id(upload) = &client.call(url, StoreOp::Begin { mode }).await? else {
-            return Err(super::odd_reply());
+            return Err(odd_reply());
         };
         self.record(|it| it.with_upload(url, Some(upload))).await?;
         let parts = stream::try_unfold((cutter, 0), |(mut cutter, nth)| async move {
             if cutter.left_bytes == 0 {
                 return Result::Ok(None);
             }
-            let permit = self
+            let permit = lane
                 .parts
                 .acquire_many((part_bytes / LEAST_PART_BYTES).min(PARTS_AT_ONCE as u64) as u32)
                 .await;
             let (offset, contents) =
-                (nth as u64 * part_bytes, cutter.take(&self, part_bytes).await?);
+                (nth as u64 * part_bytes, cutter.take(self, part_bytes).await?);
             let send = async move {
                 let reply = client
                     .call(url, StoreOp::PutPart { upload: upload.clone(), nth, offset, contents })
                     .await;
                 drop(permit);
-                if let StoreReply::Id(etag) = reply? {
-                    Ok((nth, etag))
-                } else {
-                    Err(super::odd_reply())
-                }
+                if let StoreReply::Id(etag) = reply? { Ok((nth, etag)) } else { Err(odd_reply()) }
             };
             Ok(Some((send.boxed(), (cutter, nth + 1))))
         });
@@ -193,6 +205,26 @@ impl Publisher<'_> {
         }
         self.record(|it| it.with_upload(url, None)).await.map(drop)
     }
+}
+
+/// Closes whatever the job has open in its store.
+pub async fn sweep(client: &StoreClient<'_>, job: JobId, folder: &Url) {
+    _ = timeout(SWEEP_WITHIN, abort_uploads(client, job)).await;
+    _ = timeout(CLEAN_UP_WITHIN, client.call(folder, StoreOp::CleanUp)).await;
+}
+
+async fn abort_uploads(client: &StoreClient<'_>, job: JobId) -> Result<()> {
+    let abort = |(url, upload)| async move {
+        match client.call(&url, StoreOp::Abort { upload }).await {
+            Err(error) if error.may_pass() => Err(error),
+            _ => {
+                let close = |it: Publication| it.with_upload(&url, None);
+                Ok(client.leader.decide_at_once(|state| state.change_publication(job, close)))
+            }
+        }
+    };
+    let open = client.leader.decide_at_once(|state| state.open_uploads(job));
+    futures::future::try_join_all(open.into_iter().map(abort)).await.map(drop)
 }
 
 fn part_bytes(file_bytes: u64) -> u64 {

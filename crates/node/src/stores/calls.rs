@@ -15,7 +15,11 @@ const CHUNKS_AT_ONCE: usize = 2;
 
 pub async fn answer(node: Arc<Node>, call: StoreCall) -> Result<StoreReply, StoreError> {
     let flow = Flow { tenant: call.tenant, weight: 1.0, class: Class::Checkpoint };
-    node.pool.clone().run(flow, async move || carry_out(&node, flow, call).await).await
+    let turn = node.store_turns.take(&call).await?;
+    let work = node.pool.clone();
+    let outcome = work.run(flow, async move || carry_out(&node, flow, call).await).await;
+    drop(turn);
+    outcome
 }
 
 async fn carry_out(
@@ -24,17 +28,27 @@ async fn carry_out(
     call: StoreCall,
 ) -> Result<StoreReply, StoreError> {
     let location = Location::open(&call.access, &call.url)?;
+    let location = call.writer.iter().fold(location, Location::for_writer);
     let writer = call.writer.ok_or(StoreError::Refused("the job has no output URL".into()));
     match call.op {
-        StoreOp::List { most } => location.list(most).await.map(StoreReply::Objects),
-        StoreOp::Prepare => location.prepare(writer?).await.and(Ok(Done)),
+        StoreOp::List { most } => {
+            let tenants = node.tenants.clone();
+            let location = location.paid_by(Arc::new(move |work| {
+                let _charged = tenants.work_for(flow.tenant);
+                work()
+            }));
+            location.list(most).await.map(StoreReply::Objects)
+        }
+        StoreOp::Prepare => location.prepare(writer?).await.map(StoreReply::Place),
+        StoreOp::Witness => location.witness(writer?).await.map(StoreReply::Place),
+        StoreOp::Mounts => location.mounts().map(StoreReply::Mounts),
         StoreOp::CleanUp => location.clean_up(writer?).await.and(Ok(Done)),
         StoreOp::Begin { mode } => location.begin(writer?, mode).await.map(Id),
         StoreOp::Complete { upload, parts, folder_modes } => {
             location.complete(upload, parts, folder_modes).await.and(Ok(Done))
         }
         StoreOp::Abort { upload } => location.abort(upload).await.and(Ok(Done)),
-        StoreOp::IsPublished => location.is_published(writer?).await.map(StoreReply::IsPublished),
+        StoreOp::Maker => location.maker().await.map(StoreReply::Maker),
         StoreOp::PutPart { upload, nth, offset, contents } => {
             match gather(node, flow, contents).await {
                 Some(contents) => location.put_part(upload, nth, offset, contents).await.map(Id),

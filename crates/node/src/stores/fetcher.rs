@@ -121,12 +121,12 @@ impl Fetcher {
     }
 
     async fn fetch(self: Rc<Self>, range: u64) -> Fetched {
-        let carries_on = |why: &str| {
+        let carries_on = |why: &StoreError| {
             let mut troubles = self.troubles.borrow_mut();
             if troubles.is_empty() {
                 tracing::info!("cannot fetch an input, and will try again: {why}");
             }
-            troubles.insert(range, why.into());
+            troubles.insert(range, why.to_string());
             self.workers.get() > 0
         };
         let fetched = retry(|| self.fetch_once(range), carries_on).await;

@@ -7,5 +7,7 @@ mod cache;
 pub mod calls;
 mod fetcher;
 mod slots;
+mod turns;
 
 pub use cache::{Cache, Caches};
+pub use turns::Turns;

@@ -3,30 +3,35 @@
 use crate::chunks::{ChunkId, Copies};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::{mem, ops::Range};
+use std::{mem, ops::Range, time::Duration};
 use tidewater_model::TenantId;
-use tidewater_model::objects::{Access, Object, Url, Writer};
+use tidewater_model::objects::{Access, Maker, Mount, Object, Url, Writer};
 
-/// One attempt, which any node can make, and which is safe to repeat.
+/// One attempt, which any node can make.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoreCall {
     pub tenant: TenantId,
     pub access: Access,
     pub url: Url,
     pub op: StoreOp,
-    /// Set if the job has an output URL.
+    /// Set in calls about the job's output.
     pub writer: Option<Writer>,
+    /// For how long the caller waits.
+    pub patience: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StoreOp {
+    Mounts,
     List {
         most: usize,
     },
     /// These two come before and after a writer's files, and are for its folder.
     Prepare,
     CleanUp,
-    IsPublished,
+    /// Looks for what another node has prepared.
+    Witness,
+    Maker,
     Begin {
         mode: u16,
     },
@@ -52,7 +57,10 @@ pub enum StoreReply {
     Objects(Vec<Object>),
     /// Of the upload that has been begun, or of the part that has been stored.
     Id(String),
-    IsPublished(bool),
+    Mounts(Vec<Mount>),
+    /// The node's name for the file system that has the writer's folder.
+    Place(String),
+    Maker(Maker),
     Done,
     /// No replica that was named gave a chunk, so look for it anew.
     NoChunk,

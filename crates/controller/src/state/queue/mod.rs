@@ -55,10 +55,15 @@ impl State {
 
     /// Call it after any change that may let the job start, or keep it from starting.
     pub(super) fn review_readiness(&mut self, id: JobId) {
+        let is_startable = self.jobs[&id].startable() > 0;
+        if is_startable {
+            self.list_inputs(id);
+        }
+        let is_ready = is_startable && self.wait_for_stores(id).is_none();
         let job = &self.jobs[&id];
         let (tenant, place) = (job.submission.job.tenant, (job.submission.serial, id));
         let ready = self.queue.ready.entry(tenant).or_default();
-        if job.startable() > 0 {
+        if is_ready {
             ready.insert(place);
         } else {
             ready.remove(&place);
@@ -168,6 +173,8 @@ impl State {
             return format!("it starts after job {other} has succeeded");
         } else if let Some(most) = job.tasks.as_ref().and_then(|it| it.reached_limit()) {
             return format!("its array runs at most {most} tasks at once");
+        } else if let Some(why) = self.wait_for_stores(id) {
+            return why;
         }
         match (self.queue.waits.get(&id), refusal) {
             (Some(Wait::LargerQuota | Wait::LargerCluster), _) => (self.why_it_never_fits(&job.submission))

@@ -1,27 +1,39 @@
 //! An object or a prefix in S3. [`Location`](crate::Location) describes the methods.
 
-use crate::Result;
+mod pages;
+
 use crate::http::{Connector, Rejection};
+use crate::{Listing, Result};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential};
+use futures::TryStreamExt;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AwsAuthorizer, AwsCredential};
+use object_store::client::{HttpRequest, HttpRequestBody, HttpService};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::{
     Attribute, Attributes, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
     StaticCredentialProvider, path::Path,
 };
+use pages::{Entry, Page};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use std::collections::BTreeSet;
 use std::error::Error;
 use std::{ops::Range, sync::Arc};
-use tidewater_model::objects::{Object, S3Config, StoreError, Url, Writer};
+use tidewater_model::objects::{Maker, Object, S3Config, StoreError, Url, Writer};
 
 /// Says which job published an object.
 const TAG: Attribute = Attribute::Metadata(std::borrow::Cow::Borrowed("tidewater-job"));
+/// And which of an array's tasks that was.
+const TASK: Attribute = Attribute::Metadata(std::borrow::Cow::Borrowed("tidewater-task"));
+/// A page may be short, or hold only markers, so this is far more than the most files take.
+const MOST_PAGES: usize = 2000;
+const LONGEST_CAUSE: usize = 300;
 
 pub struct S3Object {
     bucket: AmazonS3,
     key: Path,
     url: Url,
+    endpoint: String,
+    config: S3Config,
 }
 
 impl S3Object {
@@ -29,12 +41,7 @@ impl S3Object {
         let refused = |why: &dyn Error| StoreError::Refused(format!("{url}: {why}"));
         config.check().map_err(StoreError::Refused)?;
         // Without a provider, the builder would ask the machine's metadata service for one.
-        let given = config.credentials.clone().unwrap_or_default();
-        let credentials = StaticCredentialProvider::new(AwsCredential {
-            key_id: given.access_key_id,
-            secret_key: given.secret_access_key,
-            token: given.session_token,
-        });
+        let credentials = StaticCredentialProvider::new(credential(config));
         let bucket = AmazonS3Builder::new()
             .with_endpoint(endpoint)
             .with_region(&config.region)
@@ -46,29 +53,75 @@ impl S3Object {
             .build()
             .map_err(|error| refused(&error))?;
         let key = Path::parse(url.path()).map_err(|error| refused(&error))?;
-        Ok(Self { bucket, key, url: url.clone() })
+        Ok(Self {
+            bucket,
+            key,
+            url: url.clone(),
+            endpoint: endpoint.into(),
+            config: config.clone(),
+        })
     }
 
     pub async fn list(&self, most: usize) -> Result<Vec<Object>> {
         if !self.url.is_folder() {
             return Ok(vec![self.describe(&self.explained(self.bucket.head(&self.key).await)?)?]);
         }
-        let found: Vec<_> =
-            self.explained(self.bucket.list(Some(&self.key)).take(most + 1).try_collect().await)?;
-        // Consoles mark a folder by an empty object whose key ends in `/`, and a listing drops that `/`.
-        let keys = found.iter().map(|meta| meta.location.as_ref());
-        let mut folders = BTreeSet::from([self.key.as_ref()]);
-        folders.extend(keys.flat_map(|key| key.match_indices('/').map(|(at, _)| &key[..at])));
-        let is_marker =
-            |meta: &ObjectMeta| meta.size == 0 && folders.contains(meta.location.as_ref());
-        let files = found.iter().filter(|meta| found.len() > most || !is_marker(meta));
-        files.map(|meta| self.describe(meta)).collect()
+        let (mut found, mut token) = (Listing::default(), None);
+        for _ in 0..MOST_PAGES {
+            let page = self.page(token.as_deref()).await?;
+            // Consoles mark a folder by an object whose key ends in `/`.
+            for entry in page.contents.into_iter().filter(|it| !it.key.ends_with('/')) {
+                if !entry.key.starts_with(self.url.path()) {
+                    return Err(self.refused("the store lists keys that lie elsewhere"));
+                }
+                found.add(self.describe_entry(entry)?, most)?;
+            }
+            token = page.next_continuation_token.filter(|it| !it.is_empty());
+            match (page.is_truncated, &token) {
+                (false, _) => return Ok(without_folders(found.files)),
+                (true, None) => return Err(self.refused("the store cuts its listing short")),
+                (true, Some(_)) => {}
+            }
+        }
+        Err(self.refused(&format!("its listing has more than {MOST_PAGES} pages")))
+    }
+
+    async fn page(&self, token: Option<&str>) -> Result<Page> {
+        let encode = |text| utf8_percent_encode(text, NON_ALPHANUMERIC);
+        let from = token.map_or(String::new(), |it| format!("continuation-token={}&", encode(it)));
+        let (bucket, prefix) = (self.bucket_name(), encode(self.url.path()));
+        let uri = format!("{}/{bucket}?{from}list-type=2&prefix={prefix}", self.endpoint);
+        let mut request = HttpRequest::new(HttpRequestBody::empty());
+        let uri = reqwest::Url::parse(&uri).ok().and_then(|it| it.as_str().parse().ok());
+        *request.uri_mut() = uri.ok_or_else(|| self.refused("no request can name it"))?;
+        if self.config.credentials.is_some() {
+            let credential = credential(&self.config);
+            let signer = AwsAuthorizer::new(&credential, "s3", &self.config.region);
+            self.explained(signer.try_authorize(&mut request, None))?;
+        }
+        let body = async { Connector.call(request).await?.into_body().bytes().await };
+        let body = body.await.map_err(|error| explain(&self.url, &error))?;
+        Page::parse(&body).ok_or_else(|| {
+            StoreError::Unavailable(format!("{}: the store's reply is not a listing", self.url))
+        })
+    }
+
+    fn refused(&self, why: &str) -> StoreError {
+        StoreError::Refused(format!("{}: {why}", self.url))
+    }
+
+    fn bucket_name(&self) -> &str {
+        self.url.bucket().expect("it was there before")
     }
 
     fn describe(&self, meta: &ObjectMeta) -> Result<Object> {
-        let bucket = self.url.bucket().expect("it was there before");
-        let url: Url =
-            format!("s3://{bucket}/{}", meta.location).parse().map_err(StoreError::Refused)?;
+        let ObjectMeta { location, size, last_modified, e_tag, .. } = meta.clone();
+        self.describe_entry(Entry { key: location.into(), size, last_modified, e_tag })
+    }
+
+    fn describe_entry(&self, meta: Entry) -> Result<Object> {
+        let url = format!("s3://{}/{}", self.bucket_name(), meta.key);
+        let url = url.parse().map_err(StoreError::Refused)?;
         let modified_at = meta.last_modified.timestamp();
         let etag = meta.e_tag.as_deref().map(|it| it.trim_matches('"')).filter(|it| !it.is_empty());
         let version = etag.map_or_else(|| modified_at.to_string(), |it| format!("\"{it}\""));
@@ -100,20 +153,24 @@ impl S3Object {
     }
 
     /// An upload that is aborted leaves nothing.
-    pub async fn prepare(&self, writer: Writer) -> Result<()> {
+    pub async fn prepare(&self, writer: Writer) -> Result<String> {
         let key = self.key.clone().join(writer.tag);
         let upload = self.explained(self.bucket.create_multipart(&key).await)?;
         _ = self.bucket.abort_multipart(&key, &upload).await;
-        Ok(())
+        Ok(String::new())
     }
 
-    pub async fn is_published(&self, writer: Writer) -> Result<bool> {
+    pub async fn maker(&self) -> Result<Maker> {
         let head = GetOptions { head: true, ..<_>::default() };
         match self.explained(self.bucket.get_opts(&self.key, head).await) {
-            Ok(reply) => Ok(reply.attributes.get(&TAG) == Some(&writer.tag.into())),
-            Err(error @ StoreError::Unavailable(_)) => Err(error),
+            Ok(reply) => Ok(Maker::Writer {
+                tag: reply.attributes.get(&TAG).map(|it| it.to_string()),
+                task: reply.attributes.get(&TASK).and_then(|it| it.parse().ok()),
+            }),
+            Err(StoreError::Missing(_)) => Ok(Maker::Nobody),
+            Err(error) if error.may_pass() => Err(error),
             // The tenant may be allowed only to write.
-            Err(_) => Ok(false),
+            Err(_) => Ok(Maker::Unknown),
         }
     }
 
@@ -152,19 +209,47 @@ impl S3Object {
 }
 
 fn tagged(writer: Writer) -> Attributes {
-    Attributes::from_iter([(TAG, writer.tag)])
+    let task = writer.task.map(|task| (TASK, task.to_string()));
+    Attributes::from_iter([(TAG, writer.tag)].into_iter().chain(task))
+}
+
+fn credential(config: &S3Config) -> AwsCredential {
+    let given = config.credentials.clone().unwrap_or_default();
+    AwsCredential {
+        key_id: given.access_key_id,
+        secret_key: given.secret_access_key,
+        token: given.session_token,
+    }
+}
+
+/// Some tools mark a folder by an empty object of just its name.
+fn without_folders(mut files: Vec<Object>) -> Vec<Object> {
+    let urls = BTreeSet::from_iter(files.iter().map(|file| file.url.clone()));
+    let has_files =
+        |folder: Url| urls.range(&folder..).next().is_some_and(|it| it.path_in(&folder).is_some());
+    files.retain(|file| file.bytes > 0 || !has_files(file.url.clone().into_folder()));
+    files
 }
 
 fn explain(url: &Url, error: &(dyn Error + 'static)) -> StoreError {
     let causes = std::iter::successors(Some(error), |&error| error.source());
     let cause = causes.last().unwrap_or(error);
+    if cause.is::<http_body_util::LengthLimitError>() {
+        return StoreError::Refused(format!("{url}: the store's reply is too long"));
+    }
     let Some(rejection) = cause.downcast_ref::<Rejection>() else {
         // An error can also come in the body of a success, which is then quoted.
         let why = cause.to_string();
-        return StoreError::Unavailable(format!("{url}: {}", why.split('<').next().unwrap_or("")));
+        let why = String::from_iter(why.chars().take_while(|&it| it != '<').take(LONGEST_CAUSE));
+        return StoreError::Unavailable(format!("{url}: {why}"));
     };
     let refused = |advice| StoreError::Refused(format!("{url}: {rejection}{advice}"));
     match rejection.status.as_u16() {
+        _ if rejection.blames_the_clock() => {
+            StoreError::Node(format!("{url}: {rejection}; set the node's clock"))
+        }
+        // A late repeat of a part has changed its ETag, so the upload must begin again.
+        400 if rejection.code == "InvalidPart" => StoreError::Missing(url.clone()),
         _ if rejection.is_temporary() => StoreError::Unavailable(format!("{url}: {rejection}")),
         404 if rejection.code != "NoSuchBucket" => StoreError::Missing(url.clone()),
         412 | 416 => StoreError::Changed(url.clone()),

@@ -1,0 +1,310 @@
+//! A file or a folder on a file system that all nodes share. [`Location`](crate::Location) describes the methods.
+//!
+//! `object_store`'s own backend follows links anywhere, and cannot share an upload between machines. Here
+//! every path is resolved beneath the allowed folder, as it is opened.
+
+mod marks;
+mod mounts;
+
+use crate::Listing;
+use bytes::Bytes;
+use cap_std::fs::{
+    Dir, DirBuilder, DirBuilderExt, Metadata, MetadataExt, OpenOptions, OpenOptionsExt,
+};
+use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
+use rustix::io::Errno;
+use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::{fs::File, ops::Range};
+use tidewater_model::objects::{Maker, Mount, Object, StoreError, Url, Writer};
+
+/// A writer's unfinished files lie in a folder that is named by its tag between these.
+const PARTIAL: [&str; 2] = [".tidewater-", ".partial"];
+const NO_WAITING: i32 = libc::O_NONBLOCK | libc::O_NOCTTY;
+
+#[derive(Clone)]
+pub struct SharedFile {
+    root: Url,
+    url: Url,
+    writer: Option<Writer>,
+    pub payer: Option<crate::Payer>,
+}
+
+impl SharedFile {
+    pub fn new(root: &Url, url: &Url) -> Self {
+        Self { root: root.clone(), url: url.clone(), writer: None, payer: None }
+    }
+
+    pub fn for_writer(self, writer: &Writer) -> Self {
+        Self { writer: Some(writer.clone()), ..self }
+    }
+
+    pub fn mounts(&self) -> Result<Vec<Mount>, StoreError> {
+        mounts::around(&self.root)
+            .map_err(|error| StoreError::Node(format!("a node cannot list its mounts: {error}")))
+    }
+
+    /// A tenant may own a folder above its store, so no link on the way there is followed.
+    fn open_root(&self) -> io::Result<Dir> {
+        let (path, flags) = (
+            Path::new("/").join(self.root.path()),
+            OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC,
+        );
+        let opened = openat2(CWD, path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS);
+        let root = Dir::from(opened.map_err(|error| {
+            io::Error::other(match error {
+                Errno::LOOP => StoreError::Refused(format!(
+                    "the path of the store {} has a link in it; an administrator can list its real \
+                     path, with `tidewater tenant set --stores`",
+                    self.root
+                )),
+                // It may only be unmounted.
+                _ => StoreError::Node(format!("a node cannot open {}: {error}", self.root)),
+            })
+        })?);
+        if let Some(Writer { folder, places, .. }) = &self.writer
+            && !places.is_empty()
+            && !places.contains(&mounts::place_of(&root, &self.path_of(folder))?)
+        {
+            return Err(not_mounted(folder));
+        }
+        Ok(root)
+    }
+
+    fn path_of(&self, url: &Url) -> PathBuf {
+        Path::new(".").join(url.path_in(&self.root).expect("it was checked"))
+    }
+
+    fn place_of_file(&self, root: &Dir) -> io::Result<String> {
+        mounts::place_of(root, &self.path_of(&self.url).with_file_name(""))
+    }
+
+    pub fn list(&self, most: usize) -> io::Result<Vec<Object>> {
+        let root = self.open_root()?;
+        // A network file system renews a file's attributes only when that is opened.
+        let examine = |url: &Url, place: &str| {
+            let file = open(&root, &self.path_of(url), OpenOptions::new().read(true))?;
+            io::Result::Ok(describe(url.clone(), &Metadata::from_file(&file)?, place))
+        };
+        if !self.url.is_folder() {
+            return Ok(vec![examine(&self.url, &self.place_of_file(&root)?)?]);
+        }
+        let (mut found, mut folders, mut folders_seen) =
+            (Listing::default(), vec![self.url.clone()], 0);
+        while let Some(folder) = folders.pop() {
+            let place = mounts::place_of(&root, &self.path_of(&folder))?;
+            for entry in root.read_dir(self.path_of(&folder))? {
+                let name = entry?.file_name().into_string();
+                let name = name.map_err(|name| refusal(format!("{name:?} is not UTF-8")))?;
+                if name == marks::BESIDE
+                    || name.starts_with(PARTIAL[0]) && name.ends_with(PARTIAL[1])
+                {
+                    continue;
+                }
+                let url = folder.join(&name).map_err(refusal)?;
+                let named = |error| io::Error::other(Self::new(&self.root, &url).explain(error));
+                let about = root.metadata(self.path_of(&url)).map_err(named)?;
+                if about.is_dir() {
+                    folders.push(url.into_folder());
+                    folders_seen += 1;
+                } else if about.is_file() {
+                    let file = match examine(&url, &place) {
+                        // The job may never read it, and fails if it does.
+                        Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                            describe(url, &about, &place)
+                        }
+                        examined => examined.map_err(named)?,
+                    };
+                    found.add(file, most).map_err(io::Error::other)?;
+                }
+                if folders_seen > most {
+                    return Err(refusal(format!("it holds more than {most} folders")));
+                }
+            }
+        }
+        Ok(found.files)
+    }
+
+    pub fn read(&self, object: Object, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let root = self.open_root()?;
+        let place = object.version.rsplit('@').next().unwrap_or_default();
+        let read = || {
+            let file = open(&root, &self.path_of(&self.url), OpenOptions::new().read(true))?;
+            let mut bytes = vec![0; (range.end - range.start) as usize];
+            let read = file.read_exact_at(&mut bytes, range.start);
+            // A write changes the file's times before its bytes, so this comes last.
+            if describe(self.url.clone(), &Metadata::from_file(&file)?, place) != object {
+                return Err(io::Error::other(StoreError::Changed(self.url.clone())));
+            }
+            read.and(Ok(bytes))
+        };
+        read().or_else(|error| {
+            // What 8d25f939 listed has the root's inode for a place.
+            let is_mounted = self.place_of_file(&root)? == place
+                || root.dir_metadata()?.ino().to_string() == place;
+            Err(if is_mounted { error } else { not_mounted(&self.url) })
+        })
+    }
+
+    fn staging_path(&self, writer: &Writer) -> PathBuf {
+        self.path_of(&writer.folder).join(PARTIAL.join(&writer.tag))
+    }
+
+    pub fn prepare(&self, writer: Writer) -> io::Result<String> {
+        let root = self.open_root()?;
+        make_folders(&root, &self.path_of(&writer.folder), &[])?;
+        // Nodes with other uids may take over. Nobody else can list it, or guess the names in it.
+        root.create_dir_with(
+            self.staging_path(&writer),
+            DirBuilder::new().recursive(true).mode(0o733),
+        )?;
+        self.witness(writer)
+    }
+
+    pub fn witness(&self, writer: Writer) -> io::Result<String> {
+        let root = self.open_root()?;
+        root.open_dir(self.staging_path(&writer))?;
+        mounts::place_of(&root, &self.path_of(&writer.folder))
+    }
+
+    pub fn maker(&self) -> io::Result<Maker> {
+        match marks::read(&self.open_root()?, &self.path_of(&self.url)) {
+            Ok(Some(mark)) => Ok(Maker::Writer { tag: None, task: mark.parse().ok() }),
+            Ok(None) => Ok(Maker::Unknown),
+            Err(error)
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) =>
+            {
+                Ok(Maker::Nobody)
+            }
+            Err(error) if error.raw_os_error() == Some(libc::EACCES) => Ok(Maker::Unknown),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// An attempt that has been delayed can publish nothing after this.
+    pub fn clean_up(&self, writer: Writer) -> io::Result<()> {
+        let (root, staging) = (self.open_root()?, self.staging_path(&writer));
+        // A node with another uid cannot list it.
+        found(root.remove_dir(&staging).or_else(|_| root.remove_dir_all(&staging))).map(drop)
+    }
+
+    /// An upload's id is its path. No two share one, or the first to finish could publish the other's half.
+    pub fn begin(&self, writer: Writer, mode: u16) -> io::Result<String> {
+        let path = self.staging_path(&writer).join(format!("{:032x}", rand::random::<u128>()));
+        let mode = u32::from(mode) & 0o777 | 0o600;
+        open(
+            &self.open_root()?,
+            &path,
+            OpenOptions::new().write(true).create_new(true).mode(mode),
+        )?;
+        Ok(path.display().to_string())
+    }
+
+    pub fn put_part(
+        &self,
+        upload: String,
+        _nth: usize,
+        offset: u64,
+        contents: Vec<Bytes>,
+    ) -> io::Result<String> {
+        let mut file = open(&self.open_root()?, upload.as_ref(), OpenOptions::new().write(true))?;
+        file.seek(SeekFrom::Start(offset))?;
+        contents.iter().try_for_each(|piece| file.write_all(piece))?;
+        file.sync_all().and(Ok(String::new()))
+    }
+
+    pub fn complete(
+        &self,
+        upload: String,
+        _parts: Vec<String>,
+        folder_modes: Vec<u16>,
+    ) -> io::Result<()> {
+        let (root, path) = (self.open_root()?, self.path_of(&self.url));
+        let folder = path.with_file_name("");
+        // A late attempt must not even make folders.
+        root.metadata(&upload)?;
+        make_folders(&root, &folder, &folder_modes)?;
+        let task = self.writer.as_ref().and_then(|it| it.task).map(|it| it.to_string());
+        marks::write(&root, upload.as_ref(), &path, task.as_deref())?;
+        root.rename(upload, &root, &path)?;
+        sync_folder(&root.open_dir(folder)?)
+    }
+
+    pub fn abort(&self, upload: String) -> io::Result<()> {
+        self.open_root()?.remove_file(upload)
+    }
+
+    pub fn explain(&self, error: io::Error) -> StoreError {
+        let (url, kind) = (&self.url, error.kind());
+        error.downcast().unwrap_or_else(|error| match kind {
+            ErrorKind::NotFound => StoreError::Missing(url.clone()),
+            ErrorKind::PermissionDenied if error.raw_os_error().is_none() => {
+                let root = &self.root;
+                StoreError::Refused(format!("{url}: a link is absolute, or leads out of {root}"))
+            }
+            _ if is_lasting(&error) => StoreError::Refused(format!("{url}: {error}")),
+            _ => StoreError::Unavailable(format!("{url}: {error}")),
+        })
+    }
+}
+
+fn is_lasting(error: &io::Error) -> bool {
+    use ErrorKind::{AlreadyExists, FileTooLarge, InvalidFilename, InvalidInput, IsADirectory};
+    use ErrorKind::{NotADirectory, PermissionDenied, ReadOnlyFilesystem};
+    matches!(error.raw_os_error(), Some(libc::ELOOP | libc::ENXIO | libc::EXDEV))
+        || matches!(error.kind(), AlreadyExists | FileTooLarge | InvalidFilename | InvalidInput)
+        || matches!(
+            error.kind(),
+            IsADirectory | NotADirectory | PermissionDenied | ReadOnlyFilesystem
+        )
+}
+
+fn refusal(why: String) -> io::Error {
+    io::Error::new(ErrorKind::InvalidInput, why)
+}
+
+fn found<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+fn not_mounted(url: &Url) -> io::Error {
+    let why = format!("a node lacks the file system that had {url}; mount it there");
+    io::Error::other(StoreError::Node(why))
+}
+
+/// The innermost get `modes`, if they are new.
+fn make_folders(root: &Dir, path: &Path, modes: &[u16]) -> io::Result<()> {
+    let modes = modes.iter().copied().rev().chain(std::iter::repeat(0o777));
+    let missing = path.ancestors().take_while(|it| !root.is_dir(it));
+    let missing = Vec::from_iter(missing.zip(modes));
+    missing.into_iter().rev().try_for_each(|(folder, mode)| marks::make_folder(root, folder, mode))
+}
+
+/// One that may be written but not read cannot be opened for this.
+fn sync_folder(folder: &Dir) -> io::Result<()> {
+    match folder.open(".") {
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
+        opened => opened?.sync_all(),
+    }
+}
+
+/// Refuses all but an ordinary file, and does not wait for a pipe's other end.
+fn open(root: &Dir, path: &Path, options: &mut OpenOptions) -> io::Result<File> {
+    let file = root.open_with(path, options.custom_flags(NO_WAITING))?;
+    match file.metadata()? {
+        about if about.is_file() => Ok(file.into_std()),
+        about if about.is_dir() => Err(refusal("it is a folder, so end its URL with `/`".into())),
+        _ => Err(refusal("it is not an ordinary file".into())),
+    }
+}
+
+fn describe(url: Url, about: &Metadata, place: &str) -> Object {
+    // A program can set the time of modification back, but not the time of change.
+    let times = [about.mtime(), about.mtime_nsec(), about.ctime(), about.ctime_nsec()];
+    let version = format!("{}@{place}", times.map(|time| time.to_string()).join("."));
+    Object { url, bytes: about.len(), modified_at: about.mtime(), version }
+}
