@@ -13,6 +13,7 @@ mod doctor;
 mod fetch;
 mod follow;
 mod health;
+mod interrupts;
 mod jobs;
 mod listings;
 mod own_folders;

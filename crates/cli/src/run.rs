@@ -2,31 +2,25 @@
 //!
 //! Invariant: an interrupt either comes before the job is submitted, or cancels it.
 
+use crate::interrupts::Canceller;
 use crate::private_cluster::PrivateCluster;
 use crate::stdin::{self, Stdin};
 use crate::{fetch, follow, is_broken_pipe, show};
-use anyhow::{Context, Result};
-use signal_hook::{
-    consts::{SIGINT, SIGTERM},
-    iterator::Signals,
-};
+use anyhow::{Context, Result, ensure};
 use std::{
     collections::BTreeMap,
     env,
+    ffi::OsString,
     fs::Permissions,
     io,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
-    process,
-    sync::mpsc::{self, Receiver},
-    sync::{Arc, Mutex},
-    thread,
     time::Duration,
 };
 use tempfile::TempDir;
 use tidewater_client::{CONFIG_VARIABLE, Client, Error, Launch};
 use tidewater_model::{
-    JobId, Recovery, STDIN_VARIABLE,
+    Recovery,
     api::{JobInfo, STATUS_CANCELLED, Submit},
     objects::Url,
     units::{ParseUnitError, parse_duration, parse_size},
@@ -126,20 +120,13 @@ struct Every(Option<Duration>);
 
 impl Args {
     pub fn run(mut self) -> Result<u8> {
+        check_unambiguous(&Vec::from_iter(env::args_os()), &self.program, &self.args)?;
         let urls = self.inputs.extract_if(.., |it| it.to_str().is_some_and(Url::is_meant_by));
         let remote_inputs: Result<_, _> =
             urls.map(|it| it.to_string_lossy().parse::<Url>()).collect();
         let remote_inputs = remote_inputs.map_err(anyhow::Error::msg)?;
         let scratch = private_folder()?;
-        match stdin::prepare(self.stdin.as_deref(), self.detach, scratch.path())? {
-            Stdin::Empty => {}
-            Stdin::Unsent => self.env.push((STDIN_VARIABLE.into(), String::new())),
-            Stdin::File(file) => {
-                let name = file.file_name().expect("a file has a name");
-                self.env.push((STDIN_VARIABLE.into(), name.to_string_lossy().into()));
-                self.inputs.push(file);
-            }
-        }
+        let mut stdin = stdin::prepare(self.stdin.as_deref(), self.detach, scratch.path())?;
         if !self.detach {
             fetch::check_folder(&self.output_dir)?;
         }
@@ -170,50 +157,67 @@ impl Args {
             recovery: self.recovery,
             batch: self.batch.into(),
         };
-        let bar = show::bar("uploading {msg} {wide_bar} {bytes}/{total_bytes}");
-        let prepared = client.prepare(&launch, &mut |upload| {
-            bar.set_message(upload.path.display().to_string());
-            bar.set_length(upload.total_bytes);
-            bar.set_position(upload.sent_bytes);
-        })?;
-        drop(bar);
-
         let attached = client.with_patience(follow::PATIENCE);
-        let canceller = Canceller { client: attached.clone(), has_cancelled: Arc::default() };
-        let (admitted, to_cancel) = mpsc::channel();
         let parting = private.as_ref().map_or_else(
             || "the job may still be running; see `tidewater jobs`".into(),
             PrivateCluster::how_to_reach,
         );
-        cancel_on(Signals::new([SIGINT, SIGTERM])?, canceller.clone(), to_cancel, parting);
+        let mut launch = stdin.given_to(launch);
+        let prepared = upload(&client, &launch)?;
+        let canceller = Canceller::on_interrupts(attached.clone(), parting)?;
         let submitted = submit(&client, &launch, prepared)?;
-        let job = submitted.id;
         drop(scratch);
         if self.detach {
-            return show::line(job).map(|()| 0);
+            if canceller.watch(submitted.id)? {
+                show::note(format_args!("job {} was cancelled", submitted.id));
+                return Ok(STATUS_CANCELLED);
+            }
+            return show::line(submitted.id).map(|()| 0);
         }
-        admitted.send(job)?;
+        let is_private = private.is_some();
+        let mut keep_cluster =
+            |_: &anyhow::Error| private.iter_mut().for_each(PrivateCluster::keep_folder);
+        let (mut ended, mut printed) =
+            attend(&attached, &submitted, self.label, &canceller).inspect_err(&mut keep_cluster)?;
+        if matches!(stdin, Stdin::Flowing) && stdin::was_missed(&attached, &ended)? {
+            show::note("the job reads its standard input, so it starts again with that");
+            attached.remove_job(ended.id)?;
+            let scratch = private_folder()?;
+            stdin = stdin::prepare(Some("-".as_ref()), false, scratch.path())?;
+            launch = stdin.given_to(launch);
+            let submitted = submit(&client, &launch, upload(&client, &launch)?)?;
+            drop(scratch);
+            (ended, printed) = attend(&attached, &submitted, self.label, &canceller)
+                .inspect_err(&mut keep_cluster)?;
+        }
 
-        let printer = follow::Printer::new(&submitted, self.label, None);
+        let (job, has_failed) = (ended.id, ended.exit_status != Some(0));
         // Files that were meant for a store may be too large for this machine, but a private cluster is about to go.
-        let wants_files =
-            |ended: &JobInfo| !publishes || private.is_some() && ended.exit_status != Some(0);
-        let collected = collect(
-            &attached,
-            job,
-            printer,
-            &canceller,
-            &self.output_dir,
-            self.overwrite,
-            wants_files,
-        );
-        let (ended, printed) =
-            collected.inspect_err(|_| private.iter_mut().for_each(PrivateCluster::keep_folder))?;
+        if !publishes || is_private && has_failed {
+            fetch::files(&attached, job.into(), &self.output_dir, self.overwrite, &mut Vec::new())
+                .with_context(|| {
+                    format!("cannot fetch the job's files; try `tidewater fetch {job}`")
+                })
+                .inspect_err(&mut keep_cluster)?;
+        } else if has_failed {
+            show::note(format_args!(
+                "`tidewater fetch {job}` gets the files that were not published"
+            ));
+        }
         if let Err(missing) = fetch::check_complete(&ended) {
             show::note(missing);
         }
         printed.and_then(|()| follow::exit_status(&ended))
     }
+}
+
+fn upload(client: &Client, launch: &Launch) -> Result<Submit, Error> {
+    let bar = show::bar("uploading {msg} {wide_bar} {bytes}/{total_bytes}");
+    client.prepare(launch, &mut |upload| {
+        bar.set_message(upload.path.display().to_string());
+        bar.set_length(upload.total_bytes);
+        bar.set_position(upload.sent_bytes);
+    })
 }
 
 /// A request that went unanswered may have been admitted, so it is repeated under the same key once
@@ -233,34 +237,25 @@ fn submit(client: &Client, launch: &Launch, prepared: Submit) -> Result<JobInfo>
     }
 }
 
-/// Prints the job's output until it ends, and then fetches its files. If nobody reads that output any
-/// more, the job is cancelled, and the error is returned beside it once its files are here.
-fn collect(
+/// Prints the job's output until it ends. If nobody reads that any more, the job is cancelled, and the
+/// error is returned beside it, since its files have yet to be fetched.
+fn attend(
     client: &Client,
-    job: JobId,
-    printer: follow::Printer,
+    submitted: &JobInfo,
+    label: bool,
     canceller: &Canceller,
-    dir: &Path,
-    overwrite: bool,
-    wants_files: impl Fn(&JobInfo) -> bool,
 ) -> Result<(JobInfo, Result<()>)> {
+    let (job, printer) = (submitted.id, follow::Printer::new(submitted, label, None));
     let lost =
         || format!("lost touch with job {job}, which carries on; try `tidewater wait {job}`");
+    canceller.watch(job).with_context(lost)?;
     let printed = follow::stream(client, job.into(), printer);
     match printed {
         Ok(()) => {}
-        Err(ref error) if is_broken_pipe(error) => canceller.cancel(job).with_context(lost)?,
+        Err(ref error) if is_broken_pipe(error) => canceller.cancel().with_context(lost)?,
         Err(error) => return Err(error).with_context(lost),
     }
-    let ended = client.wait(job).with_context(lost)?;
-    if wants_files(&ended) {
-        fetch::files(client, job.into(), dir, overwrite, &mut Vec::new()).with_context(|| {
-            format!("cannot fetch the job's files; try `tidewater fetch {job}`")
-        })?;
-    } else if ended.exit_status != Some(0) {
-        show::note(format_args!("`tidewater fetch {job}` gets the files that were not published"));
-    }
-    Ok((ended, printed))
+    Ok((client.wait(job).with_context(lost)?, printed))
 }
 
 /// For the job's standard input or its results, which no other user may read.
@@ -271,47 +266,17 @@ fn private_folder() -> io::Result<TempDir> {
         .tempdir()
 }
 
-/// Cancels a job only once, since a second cancel would not wait for its files to be safe. One Ctrl-C
-/// can give two reasons, by also ending whoever reads the output.
-#[derive(Clone)]
-struct Canceller {
-    client: Client,
-    has_cancelled: Arc<Mutex<bool>>,
-}
-
-impl Canceller {
-    fn cancel(&self, job: JobId) -> Result<(), Error> {
-        let mut has_cancelled = self.has_cancelled.lock().expect("no holder panics");
-        if !*has_cancelled {
-            self.client.begin_cancel(job, false)?;
-            *has_cancelled = true;
-        }
-        Ok(())
-    }
-}
-
-/// The first interrupt cancels the job, as soon as its id is known. The second says `parting`, and exits.
-fn cancel_on(
-    mut interrupts: Signals,
-    canceller: Canceller,
-    admitted: Receiver<JobId>,
-    parting: String,
-) {
-    thread::spawn(move || {
-        let mut interrupts = interrupts.forever();
-        interrupts.next();
-        show::note("interrupt again to leave without waiting");
-        thread::spawn(move || {
-            let Ok(job) = admitted.recv() else { return };
-            show::note(format_args!("cancelling job {job}"));
-            if let Err(error) = canceller.cancel(job) {
-                show::note(format_args!("cannot cancel job {job}: {error}"));
-            }
-        });
-        interrupts.next();
-        show::note(parting);
-        process::exit(STATUS_CANCELLED.into());
-    });
+/// Whatever follows the program's name may have been meant for it, so none of that may have been taken for `run`'s own.
+fn check_unambiguous(words: &[OsString], program: &Path, args: &[String]) -> Result<()> {
+    let before_args = words.strip_suffix(&Vec::from_iter(args.iter().map(OsString::from))[..]);
+    ensure!(
+        before_args
+            .is_some_and(|it| it.ends_with(&[program.into()])
+                || it.ends_with(&[program.into(), "--".into()])),
+        "a flag after {0} is ambiguous; write `tidewater run FLAGS {0} -- ARGUMENTS`",
+        program.display()
+    );
+    Ok(())
 }
 
 fn parse_every(text: &str) -> Result<Every, ParseUnitError> {
@@ -335,4 +300,17 @@ fn parse_variable(text: &str) -> Result<(String, String), String> {
             Err(_) => Err(format!("{text} is not set here; write {text}=VALUE")),
         },
     }
+}
+
+#[test]
+fn no_word_after_the_program_is_taken_from_it() {
+    let is_clear = |line: &str, args: &str| {
+        let words = Vec::from_iter(line.split(' ').map(OsString::from));
+        let args = Vec::from_iter(args.split_whitespace().map(String::from));
+        check_unambiguous(&words, "p".as_ref(), &args).is_ok()
+    };
+    assert!(is_clear("run -d p", "") && is_clear("run p a", "a"));
+    assert!(is_clear("run p -- -d -- a", "-d -- a") && is_clear("run -- p -d", "-d"));
+    assert!(!is_clear("run p -d", "") && !is_clear("run p a -n 2", "a"));
+    assert!(!is_clear("run p -d -- a", "a") && !is_clear("run p log -- a", "log a"));
 }

@@ -1,29 +1,63 @@
 //! What becomes of `run`'s own standard input.
 //!
 //! A job's standard input is one of its input files, so it is read to its end before the job starts.
-//! That must not hang on a pipe which a script has merely inherited, and which nobody will close.
-//! Such a pipe is left alone, and the job fails if it reads from it. It is never shown as empty.
+//! But one that a script has merely inherited may never end, or may be the script's list of jobs. So that
+//! is copied only if it can be left as it was. Otherwise the job fails if it reads it. It is never shown as empty.
 
 use crate::show;
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::pipe::{SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, tee};
 use std::fs::{self, File, Metadata};
 use std::io::{self, IsTerminal, Seek};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::{thread, time::Duration};
-use tidewater_model::{STDIN_FILE_NAME, STDIN_PIPE_NAME};
+use tidewater_client::{Client, Launch};
+use tidewater_model::api::{JobInfo, LogStream};
+use tidewater_model::{STDIN_FILE_NAME, STDIN_PIPE_NAME, STDIN_VARIABLE, STDIN_WAS_NOT_SENT};
 
-/// How long an inherited pipe is given to show that it has something for the job.
-const FIRST_BYTE_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000_000 };
+/// How long an inherited pipe is given to come to its end.
+const END_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000_000 };
 const EXPLAIN_AFTER: Duration = Duration::from_secs(2);
 
 pub enum Stdin {
     Empty,
     File(PathBuf),
     Unsent,
+    /// An inherited pipe that has data, and more to come. It is taken only if the job turns out to read it.
+    Flowing,
+}
+
+impl Stdin {
+    pub fn given_to(&self, mut launch: Launch) -> Launch {
+        let name = match self {
+            Self::Empty => return launch,
+            Self::Unsent | Self::Flowing => String::new(),
+            Self::File(file) => {
+                launch.inputs.push(file.clone());
+                file.file_name().expect("a file has a name").to_string_lossy().into()
+            }
+        };
+        launch.env.retain(|(variable, _)| variable != STDIN_VARIABLE);
+        launch.env.push((STDIN_VARIABLE.into(), name));
+        launch
+    }
+}
+
+/// Whether the job ended for want of its standard input, with nothing yet on its standard output.
+pub fn was_missed(client: &Client, ended: &JobInfo) -> Result<bool> {
+    if !ended.reason.as_ref().is_some_and(|it| it.contains(STDIN_WAS_NOT_SENT)) {
+        return Ok(false);
+    }
+    let mut has_printed = false;
+    client.read_log(ended.reference(), false, |record| {
+        has_printed |= record.stream == LogStream::Stdout;
+        Ok(())
+    })?;
+    Ok(!has_printed)
 }
 
 /// Decides what the job reads. `chosen` is the value of `--stdin`. A copy is made in `scratch`.
@@ -54,10 +88,13 @@ pub fn prepare(chosen: Option<&Path>, detach: bool, scratch: &Path) -> Result<St
             own.seek(io::SeekFrom::Start(position))?;
             copied
         }
-        None => match wait_for_first_byte(&own)? {
+        None => match wait_for_end(&own)? {
             PollFlags::HUP => Ok(Stdin::Empty),
             ready if ready.is_empty() || detach => Ok(Stdin::Unsent),
-            _ => copy(own, scratch),
+            ready if ready.contains(PollFlags::HUP) && about.file_type().is_fifo() => {
+                copy(twin_of(&own)?, scratch)
+            }
+            _ => Ok(Stdin::Flowing),
         },
     }
 }
@@ -74,10 +111,19 @@ fn is_inherited(about: &Metadata) -> bool {
     about.file_type().is_socket() || parents.map_or(true, is_same)
 }
 
-fn wait_for_first_byte(pipe: &File) -> io::Result<PollFlags> {
+fn wait_for_end(pipe: &File) -> io::Result<PollFlags> {
+    poll(&mut [PollFd::new(pipe, PollFlags::RDHUP)], Some(&END_TIMEOUT))?;
     let mut watched = [PollFd::new(pipe, PollFlags::IN)];
-    poll(&mut watched, Some(&FIRST_BYTE_TIMEOUT))?;
+    poll(&mut watched, Some(&Timespec::default()))?;
     Ok(watched[0].revents())
+}
+
+/// Another pipe with all the bytes of one that has no writer.
+fn twin_of(pipe: &File) -> io::Result<File> {
+    let ((reader, writer), bytes) = (io::pipe()?, fcntl_getpipe_size(pipe)?);
+    fcntl_setpipe_size(&writer, bytes)?;
+    tee(pipe, writer, bytes, SpliceFlags::NONBLOCK)?;
+    Ok(OwnedFd::from(reader).into())
 }
 
 fn copy(mut from: File, scratch: &Path) -> Result<Stdin> {

@@ -13,7 +13,7 @@ use std::{
 };
 use tidewater_model::{
     Digest, STDIN_VARIABLE,
-    api::{Batch, InputRef, JobInfo, Submit},
+    api::{Batch, ClusterInfo, InputRef, JobInfo, Submit},
     image::{ATTRIBUTES, FIXED, InputAttributes, MANIFEST, is_code},
     objects::{InputUrl, S3Config, Stores, Url},
     stored,
@@ -186,6 +186,11 @@ impl Client {
         let attributes = attributes_of(&files, names)?;
         let packs = Pack::all(launch.take_files_to_pack(&mut files))?;
         let (program, image) = image::gather(launch)?;
+        if self.cluster()?.job_format < ClusterInfo::JOB_FORMAT {
+            return Err(Error::Invalid(
+                "the cluster runs an earlier release, which would misread this job; upgrade it, or use its own `tidewater`".into(),
+            ));
+        }
         let program = self.upload(&program, show)?;
         let mut inputs = self.upload_inputs(files, packs, show)?;
         if !attributes.by_name.is_empty() || !attributes.aliases.is_empty() {

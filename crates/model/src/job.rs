@@ -11,6 +11,9 @@ pub const STDIN_VARIABLE: &str = "TIDEWATER_STDIN";
 /// was a pipe. Neither is shown in the job's folder.
 pub const STDIN_FILE_NAME: &str = ".stdin";
 pub const STDIN_PIPE_NAME: &str = ".stdin-pipe";
+/// Why a thread ends if it reads a standard input that its user has and did not send.
+pub const STDIN_WAS_NOT_SENT: &str = "it read its standard input, which was not sent; run it with \
+                                      `--stdin -` to wait for that, or with `< /dev/null`";
 
 /// What a user asked to run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,6 +14,7 @@ pub const LONGEST_LIST_BYTES: u64 = 4 << 20;
 
 /// What a job uses outside the cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Stores {
     #[serde(default)]
     pub inputs: Vec<InputUrl>,
@@ -26,6 +27,7 @@ pub struct Stores {
 
 /// A file or a folder that the job reads at the relative path `name`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct InputUrl {
     pub name: String,
     #[schema(value_type = String)]
@@ -53,6 +55,7 @@ pub struct Url {
 
 /// Where a job's `s3://` URLs lead, and as whom.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct S3Config {
     /// Such as `https://s3.eu-west-1.amazonaws.com`.
     pub endpoint: String,

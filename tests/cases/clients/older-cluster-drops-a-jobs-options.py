@@ -5,7 +5,6 @@
 `run` should refuse, with 125 (C2, O9). The old controller ignores the fields that it does not know. So the program runs at once,
 and once, with no index. Nothing is published or fetched, and `run` exits with 0. CONTROL=1 has a new cluster.
 """
-# Expected to fail.
 import sys
 
 import rig

@@ -37,6 +37,7 @@ pub async fn cluster(
     });
     Ok(Json(ClusterInfo {
         version: env!("CARGO_PKG_VERSION").into(),
+        job_format: ClusterInfo::JOB_FORMAT,
         leader: controller.settings.address.clone(),
         tenant: tenant.await?,
         now_at: clock::unix_s(),

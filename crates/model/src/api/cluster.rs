@@ -8,6 +8,9 @@ use utoipa::ToSchema;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ClusterInfo {
     pub version: String,
+    /// Rises whenever a job can ask for something that an earlier release would ignore or misread.
+    #[serde(default)]
+    pub job_format: u32,
     /// The address at which nodes reach the leading controller.
     pub leader: String,
     /// The token's tenant, or `None` for the administrator.
@@ -17,6 +20,11 @@ pub struct ClusterInfo {
     /// Shown only to the administrator.
     #[serde(default)]
     pub effort: Option<Effort>,
+}
+
+impl ClusterInfo {
+    /// That of this release.
+    pub const JOB_FORMAT: u32 = 1;
 }
 
 /// The leader's work since its term began.

@@ -6,6 +6,7 @@ use utoipa::ToSchema;
 
 /// Asks for a job. Its program and inputs have been uploaded.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Submit {
     /// Drawn by the client. A repeat with the same key returns the job that the first one made.
     pub key: String,
@@ -62,6 +63,7 @@ pub struct Batch {
 
 /// An uploaded file that the job reads at the relative path `name`. A name that ends in `/` is a folder, and its file is ignored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct InputRef {
     pub name: String,
     #[serde(with = "super::hex")]

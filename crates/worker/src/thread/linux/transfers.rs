@@ -113,8 +113,7 @@ impl Thread {
         match node {
             Node::Folder(_) => return fail(libc::EISDIR),
             Node::UnsentStdin => {
-                let reason = "it read its standard input, which was not sent; run it with \
-                              `--stdin -` to wait for that, or with `< /dev/null`";
+                let reason = tidewater_model::STDIN_WAS_NOT_SENT;
                 return Err(Stop::Exit(Exit { status: 1, reason: Some(reason.into()) }));
             }
             Node::Random => return self.getrandom(address, len),
