@@ -6,6 +6,8 @@ Whatever becomes of those jobs, the leader must go on serving others, so another
 Instead each job's choice of names keeps one of the leader's two to four deciding threads busy for minutes. Nothing is committed, so no job
 of any tenant starts or ends, and even the administrator cannot cancel. With CONTROL=1 the files lie two folders deep.
 """
+import atexit
+import subprocess
 import time
 
 from rig import SCRATCH, Cluster, build, cannot_tell, until, verdict
@@ -14,6 +16,8 @@ from tenants_rig import CONTROL, HERE, ORDINARY, ask, tenant
 PATIENCE_S = 30
 ordinary, deep, shared = build(ORDINARY), build(HERE / "deep_folder.c"), SCRATCH / "shared"
 shared.mkdir()
+# It gets too deep for Python to remove.
+atexit.register(subprocess.run, ["rm", "-rf", shared], check=False)
 with Cluster(nodes=2, cpus=1) as cluster:
     lab = tenant(cluster, "lab", "--max-threads", 8, "--max-memory", "256MiB", "--max-storage", "64MiB", "--stores", shared.as_uri())
     other = tenant(cluster, "other")
