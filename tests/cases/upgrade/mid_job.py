@@ -4,10 +4,12 @@ Each job is run twice by the old release, and waits at a barrier that only a hig
 the upgrade, and the other after it. They must end with the same status, output and files.
 """
 import os
+import re
 import shutil
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -31,6 +33,12 @@ class Result:
     files: dict[str, bytes]
 
 
+def without_times(line: str) -> str:
+    """Twins write their files at different times. The survey shows each as two words, of seconds and nanoseconds."""
+    return re.sub(r"(\d+):([0-9a-f]{8})\b(?: \d+:[0-9a-f]{1,8}\b)?",
+                  lambda it: f"{it[1]}:now" if abs(int(it[2], 16) - time.time()) < 3600 else it[0], line)
+
+
 def result_of(cluster: Cluster, job: str, config: Path | None = None) -> Result:
     status = cluster.call("wait", job, limit=120, config=config)[0]
     _, out, err = cluster.call("logs", job, config=config)
@@ -41,7 +49,7 @@ def result_of(cluster: Cluster, job: str, config: Path | None = None) -> Result:
     fetched = cluster.call("fetch", job, "--output-dir", folder, config=config)[0]
     files = {str(path.relative_to(folder)): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
     # These differ between twins: the barrier's refusal, and lines that begin with ~. The replay itself checks them.
-    lines = sorted(line for line in (out + err).splitlines() if not line.startswith("~") and "was refused" not in line)
+    lines = sorted(without_times(line) for line in (out + err).splitlines() if not line.startswith("~") and "was refused" not in line)
     return Result(status if fetched == 0 else fetched, lines, files)
 
 
@@ -65,7 +73,7 @@ def build_with_old_sdk(release: Release, source: Path) -> Path:
 
 def workloads(release: Release) -> dict[str, list[object]]:
     """What follows `run` for each job. The programs are built by the old release, with its header and libraries."""
-    survey, held, cut = (build(HERE / name, "-pthread") for name in ["survey.c", "held.c", "cut.c"])
+    survey, held, cut = (build(HERE / name, "-pthread", f"-DCAN_FORK={int(release is not FIRST)}") for name in ["survey.c", "held.c", "cut.c"])
     plain, many = SCRATCH / "plain", SCRATCH / "many"
     plain.write_text("an input\n" * 1000)
     many.mkdir()

@@ -1,4 +1,5 @@
 /* Prints the answers to a wide range of calls, refused ones too, before the barrier and again after it. A replay must repeat them all. */
+/* CAN_FORK says whether the release has processes. A child would go on with the survey, so later_calls.c makes those. */
 #define _GNU_SOURCE
 #include "barrier.h"
 #include <elf.h>
@@ -62,7 +63,8 @@ static void memory(void) {
 }
 
 static void process(void) {
-    ASK(getpid), ASK(gettid), ASK(uname, out), ASK(sched_getaffinity, 0, 128, out), ASK(getcpu, out, out + 1), ASK(fork);
+    ASK(getpid), ASK(gettid), ASK(uname, out), ASK(sched_getaffinity, 0, 128, out), ASK(getcpu, out, out + 1);
+    if (!CAN_FORK) ASK(fork);
     for (long limit = 0; limit < RLIMIT_NLIMITS; limit++) ASK(getrlimit, limit, out);
     ASK(setrlimit, RLIMIT_NOFILE, (&(struct rlimit){1 << 30, 1 << 30})), ASK(kill, 7, SIGTERM), ASK(futex, out, FUTEX_WAKE_OP);
     long user = 1 << (SIGUSR1 - 1);
@@ -83,6 +85,7 @@ static void sweep(void) {
         case SYS_rt_sigsuspend: case SYS_time: case SYS_times: case SYS_close: case 335 ... 423:
             continue;
         }
+        if (CAN_FORK && (number == SYS_fork || number == SYS_vfork || number == SYS_clone)) continue;
         sprintf(name, "call %ld", number);
         show(name, syscall(number, 0L, 0L, 0L, 0L, 0L, 0L));
     }
