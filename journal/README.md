@@ -131,7 +131,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 ## Bugs
 
 One file for each: how it showed, what caused it, how it was fixed, which test shows it and what the fix cost.
-[The known issues](../docs/KNOWN-ISSUES.md) list those that are still open.
+[The known issues](../README.md#known-issues) list those that are still open.
 
 - [A `Sender` inside a request to a child that had ended was never dropped](bugs/request-to-a-joined-child-hangs.md)
 - [A `Sender` inside a request to a thread that had ended was never dropped](bugs/request-to-an-ended-thread-hangs.md)

@@ -2,7 +2,7 @@
 
 This is every run up to `7a560f1`, and some later ones, each against the targets of its day. [docs/RESULTS.md](../docs/RESULTS.md) has the current figures.
 [MEASURING.md](../scenarios/MEASURING.md) defines the figures; times are in seconds.
-None of these runs gave a wrong answer; [the known issues](../docs/KNOWN-ISSUES.md) list the ways in which one can.
+None of these runs gave a wrong answer; [the known issues](../README.md#known-issues) list the ways in which one can.
 
 - **The scheduler still misses P4 on many random loads:** on 46 of 120 on the model. On real processes it missed on [5 of 15 new ones](#fair-share-on-new-loads). Before the fixes for correctness it missed on 512 of 1,000 there, and on 11 of 20 on real processes.
   The first planner missed it on 260 of 300 other seeds, on the model. [Three designs](reservations.md) have been tried.

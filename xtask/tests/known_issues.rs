@@ -1,4 +1,4 @@
-//! `docs/KNOWN-ISSUES.md` and the cases that are expected to fail must name one another.
+//! The README's known issues and the cases that are expected to fail must name one another.
 
 use std::{collections::BTreeSet, fs, path::Path};
 
@@ -15,7 +15,7 @@ fn the_known_issues_name_exactly_the_cases_that_are_expected_to_fail() {
         .map(|case| case.strip_prefix(root.join("tests/cases")).unwrap().display().to_string())
         .collect();
 
-    let page = fs::read_to_string(root.join("docs/KNOWN-ISSUES.md")).unwrap();
+    let page = fs::read_to_string(root.join("README.md")).unwrap();
     let named = page.split('`').filter(|word| word.ends_with(".py")).map(String::from).collect();
 
     let odd = Vec::from_iter(marked.symmetric_difference(&named));

@@ -12,6 +12,7 @@ from rig import Cluster, build, cannot_tell, until, verdict
 TICKS = 300
 program = build(Path(__file__).resolve().parent.parent / "control/jobs.c")
 with Cluster(nodes=2) as cluster:
+    cluster.workers_may_crash = True
     job, epoch = cluster.detach("--checkpoint-every", "1s", program, "--", "tick", TICKS), 0
     for number in [signal.SIGABRT] * 24 + [signal.SIGSTOP]:
         restored = until(lambda last=epoch: [it for it in cluster.listing("threads", job) if it["state"] == "running" and it["epoch"] > last], 30)

@@ -14,7 +14,6 @@ from rig import SCRATCH, Cluster, build, cannot_tell, until, verdict
 from tenants_rig import CONTROL, HERE, ORDINARY, ask, tenant
 
 PATIENCE_S = 30
-sys.setrecursionlimit(5000)  # For removing the published folders.
 ordinary, deep, shared = build(ORDINARY), build(HERE / "deep_folder.c"), SCRATCH / "shared"
 shared.mkdir()
 # It gets too deep for Python to remove.

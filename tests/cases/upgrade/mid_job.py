@@ -39,6 +39,13 @@ def without_times(line: str) -> str:
                   lambda it: f"{it[1]}:now" if abs(int(it[2], 16) - time.time()) < 3600 else it[0], line)
 
 
+def without_process_ids(text: str) -> str:
+    """Since 8d25f939 each job draws its own. The survey shows them as results, and in hexadecimal within words."""
+    for pid in {int(it) for it in re.findall(r"getpid\(\) = (\d{3,})", text)}:
+        text = re.sub(rf"= {pid}\b|:3e8{pid:08x}\b", " pid", text)
+    return text
+
+
 def result_of(cluster: Cluster, job: str, config: Path | None = None) -> Result:
     status = cluster.call("wait", job, limit=120, config=config)[0]
     _, out, err = cluster.call("logs", job, config=config)
@@ -49,7 +56,7 @@ def result_of(cluster: Cluster, job: str, config: Path | None = None) -> Result:
     fetched = cluster.call("fetch", job, "--output-dir", folder, config=config)[0]
     files = {str(path.relative_to(folder)): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
     # These differ between twins: the barrier's refusal, and lines that begin with ~. The replay itself checks them.
-    lines = sorted(without_times(line) for line in (out + err).splitlines() if not line.startswith("~") and "was refused" not in line)
+    lines = sorted(without_times(line) for line in without_process_ids(out + err).splitlines() if not line.startswith("~") and "was refused" not in line)
     return Result(status if fetched == 0 else fetched, lines, files)
 
 

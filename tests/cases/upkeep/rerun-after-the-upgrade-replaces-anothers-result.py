@@ -1,0 +1,37 @@
+#!/usr/bin/env python3
+"""Under 8d25f939 task 0 of an array publishes `result`, and task 1 fails. After the upgrade the user runs task 1 again.
+TIDEWATER names the new binary, and RELEASED names 8d25f939's.
+
+"A task no longer replaces a file that another index has published, even in an earlier array" (CHANGELOG; D6). But task 0's result is replaced.
+With CONTROL=1 the new release runs both arrays, with the same restart.
+"""
+# Expected to fail.
+import os
+from pathlib import Path
+
+import rig
+from operator_rig import CONTROL, stop, wait_until_up
+from rig import SCRATCH, Cluster, cannot_tell, skip, verdict
+
+new = rig.BIN
+if not CONTROL:
+    rig.BIN = Path(os.environ.get("RELEASED") or skip("RELEASED must name the binary of 8d25f939"))
+store = SCRATCH / "store"
+store.mkdir()
+with Cluster(nodes=2) as cluster:
+    def run(indices, status):
+        script = f"echo $TIDEWATER_INDEX > result; exit {status}"
+        return cluster.call("wait", cluster.detach("--array", indices, "--output", f"file://{store}/out", "sh", "--", "-c", script))[0]
+
+    cluster.call("tenant", "set", "default", "--stores", f"file://{store}")
+    if run("0-1", "$TIDEWATER_INDEX") != 1 or not (store / "out/result").exists():
+        cannot_tell("the first array did not end as planned")
+    stop(cluster, *cluster.nodes, "head0")
+    rig.BIN = new
+    for words in cluster.commands.values():
+        words[0] = new
+    cluster.start(*cluster.commands)
+    wait_until_up(cluster, *cluster.nodes)
+    run("1", 0) == 0 or cannot_tell("the second array failed")
+    files = {path.name: path.read_text() for path in (store / "out").glob("result*")}
+    verdict(sorted(files.values()) == ["0\n", "1\n"], f"the folder holds {files}")

@@ -1,0 +1,36 @@
+#!/usr/bin/env python3
+"""After a power cut two nodes come up for some seconds on each other's disks, as when volumes are attached in another order. The operator puts that right.
+
+No disk was lost or copied, so a finished job's large file should still be there (F1, F5, F17), as it is after a controller's wrong disk (F12).
+A node could refuse a folder that is another's. Instead each deletes the files that it finds there. With CONTROL=1 each has its own disk throughout.
+"""
+# Expected to fail.
+import time
+
+from operator_rig import (
+    CONTROL,
+    fetch_fault,
+    finished_job,
+    nodes_with_volumes,
+    wait_until_up,
+)
+from rig import Cluster, cannot_tell, verdict
+
+MIB = 64
+with Cluster(nodes=4) as cluster:
+    job = finished_job(cluster, MIB)
+    holders = nodes_with_volumes(cluster)
+    len(holders) == 2 or cannot_tell(f"the file lies on {holders}")
+    others = [name for name in cluster.nodes if name not in holders]
+    for seconds in (15, 2):
+        cluster.kill(*cluster.nodes)
+        for one, other in [] if CONTROL else zip(holders, others):
+            (cluster.folder / one).rename(cluster.folder / "between")
+            (cluster.folder / other).rename(cluster.folder / one)
+            (cluster.folder / "between").rename(cluster.folder / other)
+        cluster.start(*cluster.nodes)
+        wait_until_up(cluster, *cluster.nodes)
+        time.sleep(seconds)
+        print("the folders with volumes:", nodes_with_volumes(cluster))
+    fault = fetch_fault(cluster, job, MIB)
+    verdict(not fault, f"every node has its own disk again, and {fault or 'the file is whole'}")
