@@ -1,0 +1,12 @@
+# Drafts of fixes
+
+These patches are not part of the product, and none has been through the whole suite. Their bugs are still among
+[the known issues](../../README.md#known-issues). Apply one with `git am -3`, and delete it here once it is merged.
+
+| patch | is meant to fix |
+|---|---|
+| `fetch-and-storage-limits.patch` | Late write errors in `fetch`, and storage limits that cost sound files. |
+| `linux-calls.patch` | Calls on files, mappings and processes that answer otherwise than Linux. |
+| `mpi-sdk-and-direct-links.patch` | Direct links, MPI and spawning under scripts, and values that the Rust SDK changes. |
+| `shipping.patch` | Inputs' names, Python's modules and the Snakemake profile. It lacks its documents, and `tar -z` in a rule still finds no gzip. |
+| `store-caches.patch` | Stores' caches and buffers. It does not compile yet. |
