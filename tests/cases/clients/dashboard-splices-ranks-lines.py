@@ -13,7 +13,7 @@ import subprocess
 
 from rig import SCRATCH, Cluster, build, cannot_tell, skip, verdict
 
-chromium = shutil.which("chromium") or skip("it needs chromium")
+chromium = shutil.which("chromium") or skip("chromium is missing")
 source = SCRATCH / "steps.c"
 source.write_text(r"""
 #include <mpi.h>

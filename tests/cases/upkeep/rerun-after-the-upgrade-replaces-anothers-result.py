@@ -1,21 +1,19 @@
 #!/usr/bin/env python3
 """Under 8d25f939 task 0 of an array publishes `result`, and task 1 fails. After the upgrade the user runs task 1 again.
-TIDEWATER names the new binary, and RELEASED names 8d25f939's.
 
 "A task no longer replaces a file that another index has published, even in an earlier array" (CHANGELOG; D6). But task 0's result is replaced.
 With CONTROL=1 the new release runs both arrays, with the same restart.
 """
 # Expected to fail.
-import os
-from pathlib import Path
 
 import rig
 from operator_rig import CONTROL, stop, wait_until_up
 from rig import SCRATCH, Cluster, cannot_tell, skip, verdict
+from upgrade.past_releases import SECOND
 
 new = rig.BIN
 if not CONTROL:
-    rig.BIN = Path(os.environ.get("RELEASED") or skip("RELEASED must name the binary of 8d25f939"))
+    rig.BIN = SECOND.binary if SECOND.prepare() else skip(SECOND.no_history)
 store = SCRATCH / "store"
 store.mkdir()
 with Cluster(nodes=2) as cluster:

@@ -1,21 +1,19 @@
 #!/usr/bin/env python3
 """An array publishes `parts/.done-INDEX` in a folder that Tidewater made for it. The cluster is upgraded when one of its two tasks has ended.
-TIDEWATER names the new binary, and RELEASED names 8d25f939's.
 
 An upgrade keeps running jobs and their answers (O9, D5). But the new release takes the array's own folder for the user's, and renames the later task's
 file. The array succeeds with half its results under other names. With CONTROL=1 the new release runs the whole array, with the same restart.
 """
 # Expected to fail.
-import os
-from pathlib import Path
 
 import rig
 from operator_rig import CONTROL, stop, wait_until_up
 from rig import SCRATCH, Cluster, cannot_tell, skip, until, verdict
+from upgrade.past_releases import SECOND
 
 new = rig.BIN
 if not CONTROL:
-    rig.BIN = Path(os.environ.get("RELEASED") or skip("RELEASED must name the binary of 8d25f939"))
+    rig.BIN = SECOND.binary if SECOND.prepare() else skip(SECOND.no_history)
 store = SCRATCH / "store"
 store.mkdir()
 with Cluster(nodes=2) as cluster:
