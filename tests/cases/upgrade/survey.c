@@ -45,7 +45,9 @@ static void files(void) {
                            "/proc/self/status", "/proc/cpuinfo", "/proc/meminfo", "/sys/devices/system/cpu/online", 0};
     for (const char **path = paths; *path; path++) {
         printf("%s ", *path), ASK(stat, *path, out), ASK(readlink, *path, out, 99);
-        if ((file = ASK(open, *path, O_RDONLY)) >= 0) ASK(read, file, out, 64), ASK(getdents64, file, out, 999), ASK(close, file);
+        if ((file = ASK(open, *path, O_RDONLY)) < 0) continue;
+        if (CAN_FORK && strstr(*path, "status")) printf("~"); /* It has the process's id. */
+        ASK(read, file, out, 64), ASK(getdents64, file, out, 999), ASK(close, file);
     }
     for (long standard = 0; standard < 3; standard++) ASK(fstat, standard, out), ASK(lseek, standard, 0L, SEEK_CUR);
 }

@@ -59,7 +59,9 @@ fn a_corrupt_or_missing_program_is_refused() {
             cluster.tidewater("run corrupt").refused(&["tidewater build"]);
         }
         cluster.tidewater("run absent").refused(&["absent", "no such file"]);
-        cluster.tidewater(&format!("run --input absent '{}' greet", behave().display())).refused(&["absent", "no such file"]);
+        cluster
+            .tidewater(&format!("run --input absent '{}' greet", behave().display()))
+            .refused(&["absent", "no such file"]);
         assert_eq!(cluster.client().jobs().unwrap().len(), 2);
     });
 }
@@ -114,7 +116,9 @@ fn an_unsupported_system_call_gets_an_errno_and_one_line_in_the_log() {
 #[test]
 fn an_allocation_past_the_cap_fails_and_the_log_says_why() {
     beside_a_bystander(|cluster| {
-        let ran = cluster.tidewater(&format!("run --memory 32MiB '{}' hog", behave().display())).failed(3, &["32MiB", "--memory"]);
+        let ran = cluster
+            .tidewater(&format!("run --memory 32MiB '{}' hog", behave().display()))
+            .failed(3, &["32MiB", "--memory"]);
         let got_mib: u64 = String::from_utf8(ran.stdout).unwrap().trim().parse().unwrap();
         assert!((24..32).contains(&got_mib), "{got_mib}");
     });
