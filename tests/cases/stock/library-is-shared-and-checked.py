@@ -6,8 +6,8 @@ from stock_rig import gcc, mixed_cluster, native, until, verdict
 program, library = gcc("reads-in-halves.c", "program"), gcc("plugin.c", "lib/large.so", "-shared")
 size = library.write_bytes(library.read_bytes() + b"\1" * (24 << 20))
 wanted = native(program, library)
-Cluster.workers_may_crash = True  # One that finds a damaged file ends itself.
 with mixed_cluster(cpus=1) as cluster:
+    cluster.workers_may_crash = True  # One that finds a damaged file ends itself.
     for node in "node0", "node3":
         job = cluster.detach("--image", "lib", program, "--", library)
         assert until(lambda job=job: cluster.call("logs", job)[1], 60)
