@@ -6,7 +6,7 @@
 
 use crate::pace::{Meter, set_pacing_rate, transferred_bytes};
 use serde::{Deserialize, Serialize};
-use socket2::SockRef;
+use socket2::{SockRef, TcpKeepalive};
 use std::net::TcpStream;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::{io, sync::Arc, time::Duration};
@@ -14,6 +14,8 @@ use tidewater_model::{JobId, LinkMemoryName, NodeId};
 
 /// As with notices, a peer that takes nothing for this long is given up on.
 const SILENCE: Duration = Duration::from_secs(2);
+/// Workers that share memory may never write on the socket, and so would not learn that its other end is gone.
+const PROBE_GAP: Duration = Duration::from_secs(1);
 
 /// What the dialler says of the connection.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -37,6 +39,8 @@ impl DirectLink {
     pub(crate) fn new(socket: tokio::net::TcpStream, meter: Arc<Meter>) -> io::Result<Self> {
         let socket = socket.into_std()?;
         SockRef::from(&socket).set_tcp_user_timeout(Some(SILENCE))?;
+        let probes = TcpKeepalive::new().with_time(PROBE_GAP).with_interval(PROBE_GAP);
+        SockRef::from(&socket).set_tcp_keepalive(&probes)?;
         // BBR paces each burst by the rate of the ones before, and a solver waits for every burst.
         crate::congestion::use_simplest(&SockRef::from(&socket));
         Ok(Self { measured: transferred_bytes(&socket)?, socket, meter })
