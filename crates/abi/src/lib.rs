@@ -15,7 +15,7 @@ pub type Gate = unsafe extern "sysv64" fn(call: u64, a: u64, b: u64, c: u64, d: 
 /// whether there is a gate to call.
 pub const PROBE_SYSCALL: i64 = 0x7469;
 
-/// Rises when calls are added.
+/// A replay repeats it, so it stays. A worker answers `INVALID` to a call that it lacks.
 pub const VERSION: i64 = 2;
 
 /// The largest message.
@@ -34,7 +34,7 @@ pub mod call {
     /// `(&mut Receive)`: 1 if the next message was copied and consumed. 0 if it was only
     /// described, because it does not fit or `peek` was set; it stays its sender's next.
     pub const RECEIVE: u64 = 5;
-    /// `()`: the id of a new thread, which starts at the program's entry point.
+    /// `()`: the id of a new thread, which starts at the entry point of the caller's program.
     pub const SPAWN: u64 = 6;
     /// `()`: 0 once the caller's state is safe on two machines.
     pub const CHECKPOINT: u64 = 7;
@@ -44,6 +44,13 @@ pub mod call {
     pub const REFUSAL: u64 = 9;
     /// `()`: a number that the job's threads share while they are on one machine. It is logged.
     pub const MACHINE: u64 = 10;
+    /// `()`: 0 in the program that the thread was born as. Each that it has executed since has a number of its own.
+    pub const PROGRAM: u64 = 11;
+    /// `()`: how many runs the thread has begun before, or `REFUSED` if one is under way and the job has other
+    /// ranks. Either way, the end of the calling process is from now on the end of its thread.
+    pub const BEGIN_RUN: u64 = 12;
+    /// `()`: the calling process's run is over.
+    pub const END_RUN: u64 = 13;
 }
 
 /// Why a call failed.
@@ -72,6 +79,8 @@ pub mod port {
     /// MPI's. A send here waits for a receiver that is slow, but not for one that has stopped
     /// reading, so two threads may each send up to a gigabyte before either receives.
     pub const ELASTIC: u64 = 3;
+    /// The same, for every other run of an MPI program in one thread.
+    pub const SECOND_ELASTIC: u64 = 4;
     /// Programs and libraries may use the ports from here up to [`FIRST_CHANNEL`].
     pub const FIRST_FREE: u64 = 16;
     /// Typed channels take their ports from here up.

@@ -18,6 +18,9 @@ unsafe extern "C" {
     pub fn free(block: *mut c_void);
 }
 
+/// Before an abort ends them, processes such as `tee` get so many turns to pass its message on.
+const TURNS_FOR_FILTERS: usize = 16;
+
 /// The call in hand, for errors to name.
 pub static CALL: Global<&str> = Global::new("MPI");
 
@@ -27,7 +30,7 @@ macro_rules! fatal {
 }
 pub(crate) use fatal;
 
-/// A rank's non-zero exit fails its whole job.
+/// Fails the rank, and so its whole job, even if a script has started this process.
 pub fn abort(status: c_int, message: Arguments) -> ! {
     let line = format!("{} on rank {}: {message}\n", CALL.with(|call| *call), crate::wire::me());
     // SAFETY: a null stream means all of them, and `write` reads only the line.
@@ -35,6 +38,9 @@ pub fn abort(status: c_int, message: Arguments) -> ! {
         fflush(core::ptr::null_mut());
         write(2, line.as_ptr(), line.len());
     }
+    (0..TURNS_FOR_FILTERS).for_each(|_| give_way());
+    // An error may also come before `MPI_Init`, or after `MPI_Finalize`.
+    crate::wire::begin_run();
     _exit(if status as u8 == 0 { 1 } else { status })
 }
 

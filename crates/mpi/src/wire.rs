@@ -5,8 +5,12 @@
 //! ```
 //!
 //! A longer payload is sent in messages of its own, so that it goes straight to and from the program's buffer.
+//!
+//! A script may run several MPI programs in turn. Invariant: no run takes another's frames. Each frame has its run's
+//! number, so what an earlier one left unread is dropped. No rank is more than one run ahead, and runs take turns on two ports.
 
 use crate::process::fatal;
+use crate::table::Global;
 use alloc::vec::Vec;
 use core::time::Duration;
 use tidewater_abi::{GATE_ADDRESS, Gate, PROBE_SYSCALL, Receive, call, error, port};
@@ -16,6 +20,12 @@ const INLINE_BYTES: usize = 60 << 10;
 /// A piece stays in the cache while it is hashed, copied and encrypted, and its receiver works on it while
 /// the next is prepared.
 const PIECE_BYTES: usize = 256 << 10;
+
+/// A header's first word has the run's number from this bit up.
+const RUN_SHIFT: u32 = 40;
+
+/// This run's number, in its place in that word.
+static RUN: Global<u64> = Global::new(0);
 
 /// What a receive matches on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -102,7 +112,7 @@ impl Frame {
             Self::Stalled { serial } => (8, [serial, 0, 0, 0]),
             Self::Room { serial, upto } => (9, [serial, upto as u64, 0, 0]),
         };
-        [(credit_bytes as u64) << 16 | u64::from(deadlock_bits) << 8 | kind, a, b, c, d]
+        [run() | (credit_bytes as u64) << 16 | u64::from(deadlock_bits) << 8 | kind, a, b, c, d]
     }
 
     fn decode([first, serial, b, c, d]: [u64; 5]) -> (Self, usize, u8) {
@@ -122,7 +132,7 @@ impl Frame {
                 Self::Chase(Chase { origin: (b as u32, serial), via, hops: d as u32 })
             }
         };
-        (frame, (first >> 16) as usize, (first >> 8) as u8)
+        (frame, ((first ^ run()) >> 16) as usize, (first >> 8) as u8)
     }
 }
 
@@ -172,7 +182,7 @@ impl Wire {
         self.outgoing.extend(if is_inline { payload } else { &[] });
         let pieces = (!is_inline).then(|| payload.chunks(PIECE_BYTES));
         for bytes in [&self.outgoing[..]].into_iter().chain(pieces.into_iter().flatten()) {
-            let arguments = [to.into(), port::ELASTIC, bytes.as_ptr() as u64, bytes.len() as u64];
+            let arguments = [to.into(), port(), bytes.as_ptr() as u64, bytes.len() as u64];
             // SAFETY: the worker only reads the bytes, and only during the call.
             if unsafe { gate(call::SEND, arguments) } != Some(0) {
                 fatal!("the buffer at {:p} is not this rank's memory", payload.as_ptr());
@@ -187,10 +197,19 @@ impl Wire {
         timeout: Option<Duration>,
     ) -> Result<Arrival, Silence> {
         self.incoming.resize(HEADER_BYTES + INLINE_BYTES, 0);
-        let sender = receive(from, timeout, &mut self.incoming)?;
-        let words = self.incoming.as_chunks().0;
-        let (frame, credit_bytes, deadlock_bits) =
-            Frame::decode(core::array::from_fn(|at| u64::from_le_bytes(words[at])));
+        let (sender, header) = loop {
+            let sender = receive(from, timeout, &mut self.incoming)?;
+            let words = self.incoming.as_chunks().0;
+            let header: [u64; 5] = core::array::from_fn(|at| u64::from_le_bytes(words[at]));
+            if (header[0] ^ run()) >> RUN_SHIFT == 0 {
+                break (sender, header);
+            } else if let (Frame::Whole { len, .. } | Frame::Part { len, .. }, ..) =
+                Frame::decode(header)
+            {
+                self.read(sender, &mut alloc::vec![0; len]);
+            }
+        };
+        let (frame, credit_bytes, deadlock_bits) = Frame::decode(header);
         self.deadlock_bits = self.deadlock_bits.max(deadlock_bits);
         Ok(Arrival { sender, frame, credit_bytes })
     }
@@ -205,6 +224,27 @@ impl Wire {
             fatal!("rank {sender} has ended in the middle of a message");
         }
     }
+}
+
+/// From now on the rank ends with this process. False if another run is under way in it.
+pub fn begin_run() -> bool {
+    // SAFETY: the call takes no address.
+    let number = unsafe { gate(call::BEGIN_RUN, [0; 4]) }.unwrap_or(0);
+    RUN.with(|run| *run = (number.max(0) as u64) << RUN_SHIFT);
+    number != error::REFUSED
+}
+
+pub fn end_run() {
+    // SAFETY: the call takes no address.
+    unsafe { gate(call::END_RUN, [0; 4]) };
+}
+
+fn run() -> u64 {
+    RUN.with(|run| *run)
+}
+
+fn port() -> u64 {
+    [port::ELASTIC, port::SECOND_ELASTIC][(run() >> RUN_SHIFT) as usize % 2]
 }
 
 /// This rank in `MPI_COMM_WORLD`. A program that is started directly is rank 0 of 1.
@@ -233,7 +273,7 @@ pub fn machine() -> i64 {
 fn receive(from: Option<u32>, timeout: Option<Duration>, into: &mut [u8]) -> Result<u32, Silence> {
     let mut request = Receive {
         from: from.map_or(Receive::ANYONE, u64::from),
-        port: port::ELASTIC,
+        port: port(),
         timeout_ns: timeout.map_or(Receive::FOREVER, |timeout| timeout.as_nanos() as u64),
         peek: 0,
         address: into.as_mut_ptr() as u64,
@@ -258,7 +298,7 @@ unsafe fn gate(call: u64, [a, b, c, d]: [u64; 4]) -> Option<i64> {
     unsafe extern "C" {
         fn syscall(number: i64, ...) -> i64;
     }
-    static PRESENT: crate::table::Global<Option<bool>> = crate::table::Global::new(None);
+    static PRESENT: Global<Option<bool>> = Global::new(None);
     // SAFETY: the probe takes no arguments, and Linux itself answers it with ENOSYS.
     let probe = || unsafe { syscall(PROBE_SYSCALL) } > 0;
     let present = PRESENT.with(|present| *present.get_or_insert_with(probe));

@@ -11,6 +11,7 @@
 
 #include <stddef.h>
 #include <stdint.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 
@@ -65,7 +66,7 @@ static inline const char *tw_strerror(int error) {
 
 /* Names that end in an underscore are not for programs to use. */
 enum { TW_ME_ = 1, TW_SIZE_, TW_PARENT_, TW_SEND_, TW_RECEIVE_, TW_SPAWN_, TW_CHECKPOINT_,
-       TW_PROGRESS_, TW_REFUSAL_ };
+       TW_PROGRESS_, TW_REFUSAL_, TW_PROGRAM_ = 11 };
 enum { TW_START_PORT_ = 1, TW_JOIN_PORT_ = 2, TW_EXITED_ = 0, TW_RETURNED_ = 1 };
 
 static inline int64_t tw_call_(uint64_t call, uint64_t a, uint64_t b, uint64_t c, uint64_t d) {
@@ -165,21 +166,75 @@ static inline int tw_recv_timeout(uint64_t timeout_ns, void *buffer, size_t capa
     return tw_take_(TW_ANYONE, timeout_ns, buffer, capacity, envelope);
 }
 
-/* Functions are named to a child by their distance from the start of the executable. */
-extern const char __ehdr_start;
+/* A function is named to a child by the file that holds it, and its distance from that file's start.
+ * The executable's path is empty. */
+typedef struct { uintptr_t offset; char path[4096]; } tw_code_;
 
-/* A program that spawns must call this first in `main`. In a rank it returns. In a spawned thread it
- * runs the function that the thread was spawned for, and exits. */
+/* As in <link.h> and <dlfcn.h>, which would need _GNU_SOURCE. */
+typedef struct { uint32_t type, flags; uintptr_t offset, address, unused[2], len, align; } tw_segment_;
+typedef struct { uintptr_t base; const char *path; const tw_segment_ *segments; uint16_t count; } tw_file_;
+extern int tw_each_file_(int (*)(tw_file_ *, size_t, void *), void *) __asm__("dl_iterate_phdr");
+extern void *tw_symbol_(void *, const char *) __asm__("dlsym") __attribute__((weak));
+
+/* Where a loaded file starts. `*len` is how far it reaches. */
+static inline uintptr_t tw_start_of_(const tw_file_ *file, uintptr_t *len) {
+    uintptr_t start = UINTPTR_MAX;
+    for (const tw_segment_ *it = file->segments; it < file->segments + file->count; it++) {
+        if (it->type != 1) continue;
+        if (start == UINTPTR_MAX) start = it->address - it->offset;
+        *len = it->address + it->len - start;
+    }
+    return file->base + start;
+}
+
+/* These turn the `offset` of a tw_code_ from an address into a distance, and back. */
+static inline int tw_name_code_(tw_file_ *file, size_t size, void *data) {
+    tw_code_ *code = (tw_code_ *)data;
+    uintptr_t len = 0, offset = code->offset - tw_start_of_(file, &len);
+    (void)size;
+    if (offset >= len || strlen(file->path) >= sizeof code->path) return 0;
+    code->offset = offset;
+    strcpy(code->path, file->path);
+    return 1;
+}
+
+static inline int tw_find_code_(tw_file_ *file, size_t size, void *data) {
+    tw_code_ *code = (tw_code_ *)data;
+    uintptr_t len;
+    (void)size;
+    if (strcmp(file->path, code->path)) return 0;
+    code->offset += tw_start_of_(file, &len);
+    return 1;
+}
+
+/* Loads the function's library, if the parent had opened that itself. */
+static inline tw_function tw_load_(tw_code_ *code) {
+    enum { LAZY = 1 };
+    if (!tw_each_file_(tw_find_code_, code)) {
+        /* A static program that named dlopen would get a warning from the linker. */
+        uintptr_t open = tw_symbol_ ? (uintptr_t)tw_symbol_(NULL, "dlopen") : 0;
+        if (!open || !((void *(*)(const char *, int))open)(code->path, LAZY) ||
+            !tw_each_file_(tw_find_code_, code)) {
+            fprintf(stderr, "tw_main: cannot load %s, which has the spawned function\n", code->path);
+            exit(127);
+        }
+    }
+    return (tw_function)code->offset;
+}
+
+/* A program that spawns must call this first in `main`. In a spawned thread it runs the function that
+ * the thread was spawned for, and exits. In a rank it returns, as it does in a program that a spawned
+ * thread has executed. */
 static inline void tw_main(void) {
     tw_thread parent = tw_parent();
-    uintptr_t offset;
     void *argument;
     tw_envelope envelope;
-    if (parent == TW_ANYONE) return;
-    if (tw_port_recv(TW_START_PORT_, parent, TW_FOREVER, &offset, sizeof offset, NULL) ||
+    if (parent == TW_ANYONE || tw_call_(TW_PROGRAM_, 0, 0, 0, 0) > 0) return;
+    tw_code_ code = {0, {0}};
+    if (tw_port_recv(TW_START_PORT_, parent, TW_FOREVER, &code, sizeof code - 1, NULL) ||
         tw_port_recv_alloc(TW_START_PORT_, parent, TW_FOREVER, &argument, &envelope))
         abort();
-    int64_t result = ((tw_function)((uintptr_t)&__ehdr_start + offset))(argument, envelope.len);
+    int64_t result = tw_load_(&code)(argument, envelope.len);
     unsigned char message[1 + sizeof result] = {TW_RETURNED_};
     memcpy(message + 1, &result, sizeof result);
     exit(tw_port_send(TW_JOIN_PORT_, parent, message, sizeof message) != TW_OK);
@@ -187,7 +242,9 @@ static inline void tw_main(void) {
 
 /* Starts a thread, with memory and statics of its own, that runs `function` on a copy of the bytes. */
 static inline int tw_spawn(tw_function function, const void *argument, size_t len, tw_thread *child) {
-    uintptr_t offset = (uintptr_t)function - (uintptr_t)&__ehdr_start;
+    tw_code_ code;
+    code.offset = (uintptr_t)function;
+    if (!tw_each_file_(tw_name_code_, &code)) return TW_INVALID;
     /* The cluster looks for this note, since a job that spawns must recover thread by thread. */
     __asm__ volatile(".pushsection .note.tidewater, \"a\", @note; .balign 4; .long 10, 0, 2;"
                      ".asciz \"Tidewater\"; .balign 4; .popsection");
@@ -195,7 +252,7 @@ static inline int tw_spawn(tw_function function, const void *argument, size_t le
     int64_t id = tw_call_(TW_SPAWN_, 0, 0, 0, 0);
     if (id < 0) return (int)id;
     *child = (tw_thread)id;
-    int error = tw_port_send(TW_START_PORT_, *child, &offset, sizeof offset);
+    int error = tw_port_send(TW_START_PORT_, *child, &code, sizeof code.offset + strlen(code.path));
     return error ? error : tw_port_send(TW_START_PORT_, *child, argument, len);
 }
 

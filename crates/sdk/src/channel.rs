@@ -40,10 +40,11 @@ struct Ports {
 }
 
 impl Ports {
-    fn take(&mut self) -> Port {
+    /// Each program that a thread executes has ports of its own, since an earlier one may have left mail.
+    fn take(&mut self, program: u64) -> Port {
         Port(self.free.pop().unwrap_or_else(|| {
             self.next += 1;
-            self.next - 1
+            (self.next - 1).wrapping_add(program << 32)
         }))
     }
 }
@@ -89,9 +90,9 @@ enum Letter {
 /// ```
 #[track_caller]
 pub fn channel<T: Serialize + DeserializeOwned>() -> (Sender<T>, Receiver<T>) {
-    or_panic(crate::gate::worker());
+    let program = or_panic(crate::gate::worker()).program_number();
     leftovers::clear_some();
-    let port = PORTS.lock().unwrap().take();
+    let port = PORTS.lock().unwrap().take(program);
     let (returned, drain) = (RefCell::default(), drain::<T>);
     let receiver = Receiver { port, returned, loans: RefCell::default(), drain, unpack };
     (Sender::from_parts((crate::me(), port.0, 0)), receiver)

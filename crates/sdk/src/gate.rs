@@ -32,12 +32,18 @@ pub enum Plain {
     Spawn = call::SPAWN,
     Checkpoint = call::CHECKPOINT,
     Progress = call::PROGRESS,
+    Program = call::PROGRAM,
 }
 
 impl Worker {
     pub fn plain(self, call: Plain, argument: u64) -> i64 {
         // SAFETY: none of these calls touches the thread's memory.
         unsafe { self.call(call as u64, [argument, 0, 0, 0]) }
+    }
+
+    /// 0 in the program that the thread was born as.
+    pub fn program_number(self) -> u64 {
+        self.plain(Plain::Program, 0).max(0) as u64
     }
 
     pub fn send(self, to: u64, port: u64, bytes: &[u8]) -> i64 {

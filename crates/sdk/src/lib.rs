@@ -26,6 +26,7 @@
 #![warn(missing_docs)]
 
 mod channel;
+mod code;
 mod encode;
 mod error;
 mod gate;

@@ -12,6 +12,7 @@
 #![allow(unsafe_code)]
 
 use crate::channel::drop_clones_on_error;
+use crate::code::Code;
 use crate::encode::{decode_first, encode};
 use crate::error::or_panic;
 use crate::gate::{Plain, worker};
@@ -24,17 +25,17 @@ use serde::{Deserialize, Serialize};
 use std::any::Any;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
-use std::{fmt, mem, panic, process, ptr};
+use std::{fmt, mem, panic, process};
 use tidewater_abi::{MAX_MESSAGE_BYTES, join, port};
 
-/// Whether [`main`] was called. Offsets are measured from its address.
+/// Whether [`main`] was called.
 static WRAPPED: AtomicBool = AtomicBool::new(false);
 
 #[derive(Serialize, Deserialize)]
 struct Start {
     rank: u64,
-    run: usize,
-    function: usize,
+    run: Code,
+    function: Code,
 }
 
 type Run = unsafe fn(function: *const (), argument: Vec<u8>, at: usize) -> Vec<u8>;
@@ -55,7 +56,8 @@ type Run = unsafe fn(function: *const (), argument: Vec<u8>, at: usize) -> Vec<u
 #[allow(clippy::needless_doctest_main)]
 pub fn main<T>(real_main: impl FnOnce() -> T) -> T {
     WRAPPED.store(true, Relaxed);
-    match crate::parent() {
+    // A child may run this program again, as a subprocess.
+    match crate::parent().filter(|_| worker().is_ok_and(|it| it.program_number() == 0)) {
         Some(parent) => process::exit(serve(parent)),
         None => real_main(),
     }
@@ -97,8 +99,8 @@ where
     leftovers::clear_some();
     let start = Start {
         rank: crate::rank(),
-        run: offset_of(run::<A, R> as Run as *const ()),
-        function: offset_of(function as *const ()),
+        run: Code::at(run::<A, R> as Run as *const ()),
+        function: Code::at(function as *const ()),
     };
     let (id, message) = drop_clones_on_error(|| {
         let message = pack(&argument, encode(&start, Vec::new())?)?;
@@ -197,11 +199,11 @@ fn serve(parent: ThreadId) -> i32 {
         let (start, argument): (Start, _) = or_panic(decode_first(&message));
         INHERITED_RANK.get_or_init(|| start.rank);
         let at = message.len() - argument.len();
-        // SAFETY: a job's threads run one executable and trust one another, and the parent took
+        // SAFETY: a child runs its parent's executable and trusts it, and the parent took
         // these offsets from a `run::<A, R>` and a `fn(A) -> R` in its own instance.
         report(&unsafe {
-            let run = mem::transmute::<*const (), Run>(address_at(start.run));
-            run(address_at(start.function), message, at)
+            let run = mem::transmute::<*const (), Run>(start.run.address());
+            run(start.function.address(), message, at)
         });
     });
     if let Err(payload) = &outcome {
@@ -230,12 +232,4 @@ unsafe fn run<A: Serialize + DeserializeOwned, R: Serialize>(
 fn panic_message(payload: &(dyn Any + Send)) -> &str {
     let formatted = payload.downcast_ref::<String>().map(String::as_str);
     formatted.or_else(|| payload.downcast_ref().copied()).unwrap_or("(not a string)")
-}
-
-fn offset_of(code: *const ()) -> usize {
-    code.addr().wrapping_sub(ptr::from_ref(&WRAPPED).addr())
-}
-
-fn address_at(offset: usize) -> *const () {
-    ptr::with_exposed_provenance(ptr::from_ref(&WRAPPED).addr().wrapping_add(offset))
 }

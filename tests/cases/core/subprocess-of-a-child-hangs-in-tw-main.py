@@ -3,7 +3,6 @@
 
 The subprocess should do its step and exit with 42, as it does when a rank starts it (S5, N15). Instead `tw_main` takes the subprocess
 for the child itself, and waits for ever for a function to run. With CONTROL=1 the rank starts the subprocess."""
-# Expected to fail.
 import os
 from pathlib import Path
 

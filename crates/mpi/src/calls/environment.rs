@@ -37,6 +37,9 @@ calls! {
         if STAGE.with(|stage| core::mem::replace(stage, Stage::Running)) != Stage::Before {
             fatal!("it may be called only once");
         }
+        if !wire::begin_run() {
+            fatal!("another MPI program in this rank has yet to call MPI_Finalize; run them in turn");
+        }
         crate::process::keep_freed_memory();
         MAIN_THREAD.with(|main| *main = process::pthread_self());
         Communicator::start();
@@ -65,6 +68,7 @@ calls! {
     /// A barrier, so that a rank which then fails does not cut short another's work.
     fn MPI_Finalize as mpi_finalize_() {
         Communicator::get(MPI_COMM_WORLD).highest(0);
+        wire::end_run();
         STAGE.with(|stage| *stage = Stage::Finalized);
     }
 

@@ -104,6 +104,11 @@ impl ThreadIo {
         })
     }
 
+    /// For a reason that follows from the thread's own history.
+    pub fn refuse_spawn(&mut self, why: String) {
+        self.refusal = why;
+    }
+
     /// Why the last spawn was refused.
     pub fn refusal(&self) -> &str {
         &self.refusal

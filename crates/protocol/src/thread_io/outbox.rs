@@ -102,7 +102,9 @@ impl Outbox {
         }
         self.trim(thread_bytes, post);
         let has_room = self.streams.get(&key).is_none_or(|stream| match key.port {
-            port::ELASTIC => self.slack.allows(stream.backlog_bytes(), post.now),
+            port::ELASTIC | port::SECOND_ELASTIC => {
+                self.slack.allows(stream.backlog_bytes(), post.now)
+            }
             _ => stream.has_room_for(len),
         });
         let is_earned = |key: &Key| {

@@ -63,7 +63,7 @@ impl Thread {
             && !extents.any(|range| (range.start..=range.end).contains(&pointer))
     }
 
-    pub(super) fn on_leap(&self) -> Next {
+    pub(super) fn on_leap(&mut self) -> Next {
         self.on_exit(killed(libc::SIGSEGV, format!("{}, {}", self.overflow(), self.whereabouts())))
     }
 

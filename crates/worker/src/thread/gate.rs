@@ -31,7 +31,7 @@ impl Thread {
                 sent.map_or_else(MailError::code, |()| 0)
             }
             call::RECEIVE => self.receive(a, fx)?,
-            call::SPAWN => ready(self.io.try_spawn(fx))?.map_or(error::REFUSED, id),
+            call::SPAWN => self.spawn(fx)?.map_or(error::REFUSED, id),
             call::CHECKPOINT => ready(self.io.try_checkpoint(fx)).map(|()| 0)?,
             call::PROGRESS => {
                 self.progress = self.progress.saturating_add(a);
@@ -49,6 +49,12 @@ impl Thread {
                 let hash = blake3::keyed_hash(&self.program.job.seed, &machine);
                 let number = u32::from_le_bytes(hash.as_bytes().as_chunks().0[0]);
                 ready(self.io.try_observe(number.into(), fx))? as i64
+            }
+            call::PROGRAM => self.program_number() as i64,
+            call::BEGIN_RUN => self.begin_run().map_or(error::REFUSED, |number| number as i64),
+            call::END_RUN => {
+                self.end_run();
+                0
             }
             _ => error::INVALID,
         })

@@ -57,6 +57,8 @@ pub struct Thread {
     modes: linux::Modes,
     system: Box<linux::System>,
     evicted: linux::Evicted,
+    launches: linux::Launches,
+    runs: linux::Runs,
     /// Set once it has begun to deliver its files after a stop.
     undelivered: Option<Box<linux::Undelivered>>,
     /// The real path of the program that it last executed. `None` while it is in the job's static program.
@@ -107,6 +109,10 @@ struct Trailer<
     fixed: FixedRange,
     #[serde(default)]
     evicted: E,
+    #[serde(default)]
+    launches: linux::Launches,
+    #[serde(default)]
+    runs: linux::Runs,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -248,6 +254,8 @@ impl Thread {
             executable,
             system,
             evicted: trailer.evicted,
+            launches: trailer.launches,
+            runs: trailer.runs,
             ..Self::assemble(program, io, space, state, extents)
         };
         this.restore_tasks(trailer.tasks);
@@ -276,6 +284,8 @@ impl Thread {
             modes,
             system: Box::default(),
             evicted: Default::default(),
+            launches: Default::default(),
+            runs: Default::default(),
             undelivered: None,
             prelude: None,
             executable: None,
@@ -318,6 +328,8 @@ impl Thread {
                 executable_stack: self.space.layout().executable_stack,
                 system: &self.system,
                 tasks,
+                launches: self.launches.clone(),
+                runs: self.runs.clone(),
                 families: self.space.layout().save_families(),
                 fixed: self.space.layout().fixed.clone(),
                 evicted: &self.evicted,

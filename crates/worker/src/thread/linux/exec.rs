@@ -73,10 +73,14 @@ impl Thread {
         let manifest = &image.expect("only a job with an image begins so").manifest;
         let mut start = Start::of_job(&self.program.job, self.io.me());
         start.args[0] = manifest.first_argument.clone().into();
-        match self.execute(&manifest.command, start, fx) {
+        let (name, path, mut start) = match self.inherited_command(fx)? {
+            Some((path, start)) => (path.clone(), path, start),
+            None => (self.program.job.spec.name.clone(), manifest.command.clone(), start),
+        };
+        match self.execute(&path, &mut start, fx) {
             Err(Stop::Errno(errno)) => {
                 let error = io::Error::from_raw_os_error(errno);
-                let reason = format!("cannot execute {}: {error}", self.program.job.spec.name);
+                let reason = format!("cannot execute {name}: {error}");
                 Err(Stop::Exit(Exit { status: STATUS_CANNOT_EXECUTE, reason: Some(reason) }))
             }
             outcome => outcome.map(|()| self.state.next = Next::Resume),
@@ -103,10 +107,13 @@ impl Thread {
         let mut args = self.read_strings(args, &mut left_bytes)?;
         args.resize(args.len().max(1), Vec::new());
         let env = self.read_strings(env, &mut left_bytes)?;
-        self.execute(&path, Start { args, env, path: None, has_vdso: true }, fx).and(Ok(0))
+        let mut start = Start { args, env, path: None, has_vdso: true };
+        self.execute(&path, &mut start, fx)?;
+        self.note_launch(start);
+        Ok(0)
     }
 
-    fn execute(&mut self, path: &str, mut start: Start, fx: &mut Effects) -> Outcome<()> {
+    fn execute(&mut self, path: &str, start: &mut Start, fx: &mut Effects) -> Outcome<()> {
         self.require(0, u64::MAX)?;
         start.path = Some(path.into());
         let (real, node) = self.follow_scripts(path, &mut start.args, fx)?;

@@ -31,7 +31,10 @@ impl Thread {
     }
 
     /// What follows when the running process ends in this way.
-    pub(in crate::thread) fn on_exit(&self, exit: Exit) -> Next {
+    pub(in crate::thread) fn on_exit(&mut self, exit: Exit) -> Next {
+        if let Some(exit) = self.exit_in_a_run(&exit) {
+            return Next::Exit(exit);
+        }
         let processes = &self.system.processes;
         let is_outlived = || processes.others.values().any(|it| it.life != Life::Ended);
         match exit {
@@ -57,6 +60,7 @@ impl Thread {
         self.free_unmapped_files(unmapped, fx)?;
         self.close_range(0, u32::MAX, 0, fx)?;
         self.state.process.fibres.wake_all(|fibre| fibre.awaits(Awaited::Vfork(number)));
+        self.launches.on_end(number);
 
         let processes = &mut self.system.processes;
         let is_unclaimed = |it: &Member| it.parent == Some(number) && it.life == Life::Ended;

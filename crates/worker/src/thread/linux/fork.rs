@@ -49,6 +49,7 @@ impl Thread {
         self.space.add_overhead(OVERHEAD_BYTES as i64);
         let number = self.next_fibre_number();
         self.count_fibre(number);
+        self.launches.on_fork(self.system.processes.running.number, number);
         let id = self.id_of(number);
         // As on Linux, a bad address for an id is ignored.
         if has(CLONE_PARENT_SETTID) {
