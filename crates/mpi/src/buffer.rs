@@ -87,7 +87,7 @@ impl Buffer {
     /// The same memory as plain bytes, if it is one run.
     pub fn as_bytes(&self) -> Option<Self> {
         (self.len() > 0 && self.datatype.is_dense(self.count)).then(|| Self {
-            address: self.address.wrapping_offset(self.datatype.runs[0].0),
+            address: self.address.wrapping_offset(self.datatype.runs[0].offset),
             count: self.len(),
             datatype: Datatype::get(MPI_BYTE),
             ..self.clone()
@@ -106,7 +106,7 @@ impl Buffer {
             return Cow::Borrowed(&[]);
         }
         if self.datatype.is_dense(self.count) {
-            return Cow::Borrowed(run(self.datatype.runs[0].0, self.len()));
+            return Cow::Borrowed(run(self.datatype.runs[0].offset, self.len()));
         }
         let mut bytes = Vec::with_capacity(self.len());
         self.datatype.each_run(self.count, |at, len| bytes.extend_from_slice(run(at, len)));
@@ -144,12 +144,13 @@ pub struct Cursor {
     /// Unless the buffer is one run: the element and the run that come next, and how far into that.
     element: isize,
     run: usize,
+    repeat: u32,
     within_bytes: usize,
 }
 
 impl Cursor {
     pub fn new(buffer: Buffer) -> Self {
-        Self { buffer, done_bytes: 0, element: 0, run: 0, within_bytes: 0 }
+        Self { buffer, done_bytes: 0, element: 0, run: 0, repeat: 0, within_bytes: 0 }
     }
 
     /// The next `len` bytes, with no copy if the buffer is one run.
@@ -216,7 +217,8 @@ impl Cursor {
 
     fn next_run(&mut self, most_bytes: usize) -> (*mut u8, usize) {
         let Buffer { address, count, ref datatype, .. } = self.buffer;
-        let (offset, run_bytes) = datatype.runs[self.run];
+        let runs = datatype.runs[self.run];
+        let (offset, run_bytes) = (runs.offset_of(self.repeat), runs.len);
         let (at, len) = if datatype.is_dense(count) {
             (offset + self.done_bytes as isize, most_bytes)
         } else {
@@ -224,7 +226,10 @@ impl Cursor {
             let len = most_bytes.min(run_bytes - self.within_bytes);
             self.within_bytes += len;
             if self.within_bytes == run_bytes {
-                (self.run, self.within_bytes) = (self.run + 1, 0);
+                (self.repeat, self.within_bytes) = (self.repeat + 1, 0);
+            }
+            if self.repeat == runs.count {
+                (self.run, self.repeat) = (self.run + 1, 0);
             }
             if self.run == datatype.runs.len() {
                 (self.element, self.run) = (self.element + 1, 0);

@@ -13,8 +13,8 @@ pub static DERIVED: Global<Table<Rc<Datatype>>> =
 
 #[derive(Clone, Debug, Default)]
 pub struct Datatype {
-    /// Offset and length, in the order of sending. Neighbours are merged.
-    pub runs: Vec<(isize, usize)>,
+    /// In the order of sending. Neighbours are merged.
+    pub runs: Vec<Runs>,
     /// The sum of the runs.
     pub size: usize,
     pub lower: isize,
@@ -29,6 +29,28 @@ pub struct Datatype {
     resized: bool,
 }
 
+/// `count` runs of `len` bytes, each `stride` bytes from the one before.
+#[derive(Clone, Copy, Debug)]
+pub struct Runs {
+    pub offset: isize,
+    pub len: usize,
+    pub count: u32,
+    stride: i32,
+}
+
+impl Runs {
+    pub fn offset_of(&self, nth: u32) -> isize {
+        self.offset + nth as isize * self.stride as isize
+    }
+
+    /// With one more run, if that keeps to the pattern.
+    fn followed_by(self, next: Self) -> Option<Self> {
+        let stride = i32::try_from(next.offset - self.offset_of(self.count - 1)).ok()?;
+        let fits = next.len == self.len && (self.count == 1 || stride == self.stride);
+        fits.then_some(Self { count: self.count.checked_add(1)?, stride, ..self })
+    }
+}
+
 /// So many elements in a row, at an offset in bytes.
 pub type Block = (isize, usize, Rc<Datatype>);
 
@@ -41,9 +63,13 @@ impl Datatype {
         };
         let make = || {
             let runs = match handle {
-                MPI_SHORT_INT => [(0, 2), (4, 4)].into(),
-                _ => [(0, size)].into(),
+                MPI_SHORT_INT => &[(0, 2), (4, 4)][..],
+                _ => &[(0, size)],
             };
+            let runs = runs
+                .iter()
+                .map(|&(offset, len)| Runs { offset, len, count: 1, stride: 0 })
+                .collect();
             let element = Some(handle);
             Rc::new(Self { runs, size, extent, alignment, element, ..Self::default() })
         };
@@ -76,6 +102,7 @@ impl Datatype {
                 _ => whole.parts.push((count, part)),
             }
         }
+        whole.fold_last_run();
         if whole.element.is_some() {
             whole.parts = Vec::new();
         }
@@ -120,22 +147,30 @@ impl Datatype {
 
     /// Whether `count` elements are one run.
     pub fn is_dense(&self, count: usize) -> bool {
-        self.runs.len() == 1 && (count == 1 || self.extent == self.size as isize)
+        matches!(self.runs[..], [Runs { count: 1, .. }])
+            && (count == 1 || self.extent == self.size as isize)
     }
 
     pub fn each_run(&self, count: usize, mut visit: impl FnMut(isize, usize)) {
         if self.is_dense(count) {
-            return visit(self.runs[0].0, count * self.size);
+            return visit(self.runs[0].offset, count * self.size);
         }
         for index in 0..count as isize {
-            self.runs.iter().for_each(|&(at, len)| visit(index * self.extent + at, len));
+            for runs in &self.runs {
+                (0..runs.count)
+                    .for_each(|nth| visit(index * self.extent + runs.offset_of(nth), runs.len));
+            }
         }
     }
 
     /// The first offset that `count` elements touch, and the one past their last.
     pub fn span(&self, count: usize) -> (isize, isize) {
-        let low = self.runs.iter().map(|&(at, _)| at).min().unwrap_or(0);
-        let high = self.runs.iter().map(|&(at, len)| at + len as isize).max().unwrap_or(0);
+        let ends = self
+            .runs
+            .iter()
+            .flat_map(|it| [0, it.count - 1].map(|nth| (it.offset_of(nth), it.len)));
+        let low = ends.clone().map(|(at, _)| at).min().unwrap_or(0);
+        let high = ends.map(|(at, len)| at + len as isize).max().unwrap_or(0);
         let last = count.saturating_sub(1) as isize * self.extent;
         (low + last.min(0), high + last.max(0))
     }
@@ -143,8 +178,21 @@ impl Datatype {
     fn push(&mut self, offset: isize, len: usize) {
         self.size += len;
         match self.runs.last_mut() {
-            Some((at, last)) if *at + *last as isize == offset => *last += len,
-            _ => self.runs.push((offset, len)),
+            Some(last) if last.offset + last.len as isize == offset => last.len += len,
+            _ => {
+                self.fold_last_run();
+                self.runs.push(Runs { offset, len, count: 1, stride: 0 });
+            }
+        }
+    }
+
+    /// The last run stands alone for as long as it may grow.
+    fn fold_last_run(&mut self) {
+        if let [.., before, last] = &mut self.runs[..]
+            && let Some(both) = before.followed_by(*last)
+        {
+            *before = both;
+            self.runs.pop();
         }
     }
 }

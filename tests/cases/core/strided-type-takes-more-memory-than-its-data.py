@@ -4,7 +4,6 @@
 The job should print "0 wrong", since no exchange needs room for a copy of its data, only a few MiB (S10, S12).
 Instead it runs out of memory as it makes the type, which takes four to eight times as much as the 34 MiB that it describes.
 With CONTROL=1 the type has no gaps, and twice as much is sent."""
-# Expected to fail.
 import os
 from pathlib import Path
 
