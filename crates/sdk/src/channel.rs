@@ -135,10 +135,13 @@ pub struct Sender<T> {
 /// A sender's owner, port and halvings.
 pub(crate) type Parts = (ThreadId, u64, u64);
 
+/// Each with the thread that it is to be lent to, if any.
+type Clones = Vec<(Parts, Option<ThreadId>)>;
+
 thread_local! {
     /// The clones that serialising has made, while [`drop_clones_on_error`] asks. It has no destructor, so
     /// that the destructors of a program's own thread-locals can still send and spawn.
-    static SERIALISED: ManuallyDrop<RefCell<Option<Vec<Parts>>>> = const { ManuallyDrop::new(RefCell::new(None)) };
+    static SERIALISED: ManuallyDrop<RefCell<Option<Clones>>> = const { ManuallyDrop::new(RefCell::new(None)) };
 }
 
 /// A sender inside a message. Its field's name keeps an untagged enum from taking other numbers for one.
@@ -172,10 +175,26 @@ pub(crate) fn give_back((owner, port, halvings): Parts) {
 
 /// Senders that were serialised into a message which is never sent would keep their channels open.
 pub(crate) fn drop_clones_on_error<T>(send: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
-    let outer = SERIALISED.with(|clones| clones.replace(Some(Vec::new())));
-    let outcome = send();
-    let clones = SERIALISED.with(|clones| clones.replace(outer)).into_iter().flatten();
-    outcome.inspect_err(|_| clones.for_each(give_back))
+    /// Holds the outer call's clones. It gives this call's back when it is dropped, as in a panic.
+    struct Scope(Option<Clones>);
+
+    impl Drop for Scope {
+        fn drop(&mut self) {
+            let unsent = SERIALISED.with(|clones| clones.replace(self.0.take()));
+            unsent.into_iter().flatten().for_each(|(parts, _)| give_back(parts));
+        }
+    }
+
+    let _scope = Scope(SERIALISED.with(|clones| clones.replace(Some(Vec::new()))));
+    let sent = send()?;
+    for ((owner, port, halvings), borrower) in
+        SERIALISED.with(|clones| clones.take()).into_iter().flatten()
+    {
+        if let Some(borrower) = borrower {
+            post(owner, port, &Letter::Lent(borrower, halvings));
+        }
+    }
+    Ok(sent)
 }
 
 impl<T: Serialize> Sender<T> {
@@ -190,8 +209,9 @@ impl<T: Serialize> Sender<T> {
             return Err(SendError(value));
         }
         let _destination = Destination::set(self.owner);
-        let letter = encode(&Letter::Value, Vec::new()).and_then(|head| pack(&value, head));
-        or_panic(self.port.send(self.owner, &or_panic(letter)));
+        or_panic(drop_clones_on_error(|| {
+            self.port.send(self.owner, &pack(&value, encode(&Letter::Value, Vec::new())?)?)
+        }));
         Ok(())
     }
 }
@@ -243,12 +263,11 @@ impl<T> Serialize for Sender<T> {
         if parcel::is_probing() || is_listed && parcel::is_unpacking() {
             return write(self.parts(), false);
         }
-        let parts @ (owner, port, halvings) = self.split();
-        SERIALISED.with(|clones| clones.borrow_mut().iter_mut().for_each(|it| it.push(parts)));
+        let parts @ (owner, ..) = self.split();
         let borrower = Destination::get().filter(|&it| it != owner && it != crate::me());
-        if let Some(borrower) = borrower {
-            post(owner, port, &Letter::Lent(borrower, halvings));
-        }
+        SERIALISED.with(|clones| {
+            clones.borrow_mut().iter_mut().for_each(|it| it.push((parts, borrower)))
+        });
         if is_listed {
             parcel::enclose(parts, borrower.is_some());
         }

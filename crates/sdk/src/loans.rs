@@ -1,4 +1,4 @@
-//! Senders that travel inside the values of other channels.
+//! Senders that travel inside the values of other channels, or inside a child's result.
 //!
 //! Mail for a thread that has ended is thrown away undecoded, and a sender inside it is never dropped. So
 //! its own receiver is told when it is *lent* to a thread, and again when that thread has *claimed* it by
@@ -16,7 +16,7 @@ thread_local! {
     static DESTINATION: Cell<Option<ThreadId>> = const { Cell::new(None) };
 }
 
-/// While this lives, what its OS thread serialises is on its way to a channel of the given thread.
+/// While this lives, what its OS thread serialises is on its way to the given thread.
 pub struct Destination(Option<ThreadId>);
 
 impl Destination {

@@ -16,6 +16,7 @@ use crate::code::Code;
 use crate::encode::{decode_first, encode};
 use crate::error::or_panic;
 use crate::gate::{Plain, worker};
+use crate::loans::Destination;
 use crate::parcel::{pack, unpack};
 use crate::port::Port;
 use crate::thread::INHERITED_RANK;
@@ -71,7 +72,10 @@ pub fn main<T>(real_main: impl FnOnce() -> T) -> T {
 /// Values travel with the names of their fields and variants, so serde's attributes work, within serde's own limits:
 /// an `untagged` or internally tagged enum cannot hold a 128-bit integer, and nor can a flattened field. Skipping a
 /// field that has no name on one side only is an error. So is a value of an `untagged` enum that an earlier variant
-/// fits too. Inside another value serde can hide that, so there an `untagged` enum is an error: give it a tag.
+/// fits too. Inside another value serde can hide that, so there an `untagged` enum is an error: give it a tag. The same
+/// goes for tagged variants that are written alike, and for a value that a one-sided `rename` would change. A field with
+/// `skip_deserializing` arrives as its default. In a flattened struct, a `tag` or `untagged` enum, or a struct that reads names
+/// which it does not write, it must be sent as that too.
 ///
 /// ```no_run
 /// fn sum((from, to): (u64, u64)) -> u64 {
@@ -226,7 +230,9 @@ unsafe fn run<A: Serialize + DeserializeOwned, R: Serialize>(
     let function = unsafe { mem::transmute::<*const (), fn(A) -> R>(function) };
     let argument = or_panic(unpack(&message[at..]));
     drop(message);
-    or_panic(pack(&function(argument), vec![join::RETURNED]))
+    let result = function(argument);
+    let _destination = crate::parent().map(Destination::set);
+    or_panic(drop_clones_on_error(|| pack(&result, vec![join::RETURNED])))
 }
 
 fn panic_message(payload: &(dyn Any + Send)) -> &str {

@@ -4,7 +4,6 @@
 The child should get the same values, or the SDK should refuse them, as `spawn` says that it does with an untagged enum
 inside another value (S5, S7). Instead the child silently gets singles, rounded to 24 bits, and the job exits 0.
 With CONTROL=1 the list has 15 values, and is refused."""
-# Expected to fail.
 import os
 
 from rig import Cluster, cannot_tell, verdict

@@ -3,7 +3,6 @@
 
 The rank should see its channel disconnect, since `channel` says that a thread which panics drops its senders (S7). Instead it goes
 on waiting, until the job is failed as stuck. With CONTROL=1 the value holds no sender, and the child panics all the same."""
-# Expected to fail.
 import os
 
 from rig import Cluster, verdict

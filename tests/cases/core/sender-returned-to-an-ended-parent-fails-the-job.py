@@ -6,7 +6,6 @@ The rank should print 14, as it does with the standard library's threads. `chann
 its senders, and that a sender in a value for an ended thread counts as dropped within seconds, or two minutes if other
 threads are busy (S7). Instead the rank gets all three values and goes on waiting, until the job is failed as stuck.
 With CONTROL=1 the tasks return nothing."""
-# Expected to fail.
 import os
 
 from rig import Cluster, verdict

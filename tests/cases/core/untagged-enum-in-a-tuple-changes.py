@@ -4,7 +4,6 @@
 The child should get the same value, or the SDK should refuse it, as `spawn` says that it does with an untagged enum
 inside another value (S5, S7). Instead the child silently gets `AtLeast(30)`, and the job exits 0.
 With CONTROL=1 the enum has no type parameter, and is refused."""
-# Expected to fail.
 import os
 
 from rig import Cluster, cannot_tell, verdict

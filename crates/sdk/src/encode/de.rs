@@ -1,6 +1,8 @@
 //! Reads serde's data model from the items that [the parent](super) lists.
 
-use super::{CHAR, Failure, I128, NAME, PACKED_F32, PACKED_F64, PACKED_U8, POISON, SOME, U128};
+use super::{
+    CHAR, Failure, I128, NAME, PACKED_F32, PACKED_F64, PACKED_U8, POISON, SKIPPED, SOME, U128,
+};
 use minicbor::Decoder;
 use minicbor::data::{Tag, Type};
 use serde::de::value::BorrowedStrDeserializer;
@@ -13,14 +15,57 @@ type Name = &'static str;
 pub(super) struct Taken<'de, T> {
     pub value: T,
     pub rest: &'de [u8],
+    pub doubts: Doubts<'de>,
+}
+
+/// Why the value that was read may not be the one that was written.
+#[derive(Default)]
+pub(super) struct Doubts<'de> {
     /// Some part of the type did not say what it expected, and so went by what it found, or a name may have had two meanings.
     pub has_guessed: bool,
+    /// That part was the whole.
+    pub is_root_buffered: bool,
+    /// A type reads other names than it writes, or has them in another order.
+    pub has_misplaced: bool,
+    /// Fields that are written and never read, by a struct that misses none. Their loss is meant.
+    pub unread_fields: Vec<&'de str>,
 }
 
 pub(super) fn take<'de, T: Deserialize<'de>>(bytes: &'de [u8]) -> Read<Taken<'de, T>> {
-    let mut reader = Reader { cbor: Decoder::new(bytes), names: Vec::new(), has_guessed: false };
+    let (names, doubts) = Default::default();
+    let mut reader = Reader { cbor: Decoder::new(bytes), names, doubts };
     let value = T::deserialize(&mut reader)?;
-    Ok(Taken { value, rest: &bytes[reader.cbor.position()..], has_guessed: reader.has_guessed })
+    Ok(Taken { value, rest: &bytes[reader.cbor.position()..], doubts: reader.doubts })
+}
+
+/// A field's or a variant's name, and which of its type's it is.
+#[derive(Clone, Copy, Hash)]
+pub(super) struct PlacedName<'de> {
+    pub text: &'de str,
+    place: usize,
+}
+
+impl PlacedName<'_> {
+    fn is_in_place(self, names: &[Name]) -> bool {
+        names.get(self.place) == Some(&self.text)
+    }
+}
+
+/// Those that a message has given so far.
+#[derive(Default)]
+pub(super) struct Names<'de>(Vec<PlacedName<'de>>);
+
+impl<'de> Names<'de> {
+    /// Takes what follows [`NAME`].
+    pub fn read(&mut self, cbor: &mut Decoder<'de>) -> Read<PlacedName<'de>> {
+        if cbor.datatype()? == Type::String {
+            let name = PlacedName { text: cbor.str()?, place: cbor.u32()? as usize };
+            self.0.push(name);
+            return Ok(name);
+        }
+        let known = self.0.get(cbor.u64()? as usize);
+        known.copied().ok_or_else(|| Failure::new("a name is used before it is given"))
+    }
 }
 
 /// Aliases and renaming can give two fields or variants one name.
@@ -38,8 +83,8 @@ fn has_twins(names: &'static [Name]) -> bool {
 
 struct Reader<'de> {
     cbor: Decoder<'de>,
-    names: Vec<&'de str>,
-    has_guessed: bool,
+    names: Names<'de>,
+    doubts: Doubts<'de>,
 }
 
 impl<'de> Reader<'de> {
@@ -50,15 +95,8 @@ impl<'de> Reader<'de> {
         Ok(if is_next { Some(self.cbor.tag()?) } else { None })
     }
 
-    /// Takes what follows [`NAME`].
-    fn name(&mut self) -> Read<&'de str> {
-        if self.cbor.datatype()? == Type::String {
-            let name = self.cbor.str()?;
-            self.names.push(name);
-            return Ok(name);
-        }
-        let known = self.names.get(self.cbor.u64()? as usize);
-        known.copied().ok_or_else(|| Failure::new("a name is used before it is given"))
+    fn name(&mut self) -> Read<Option<PlacedName<'de>>> {
+        self.tag_among(&[NAME])?.map(|_| self.names.read(&mut self.cbor)).transpose()
     }
 
     fn item<V: Visitor<'de>>(&mut self, visitor: V) -> Read<V::Value> {
@@ -74,10 +112,10 @@ impl<'de> Reader<'de> {
             Type::String => visitor.visit_borrowed_str(cbor.str()?),
             Type::Bytes => visitor.visit_borrowed_bytes(cbor.bytes()?),
             Type::Array | Type::ArrayIndef => self.array(visitor),
-            Type::Map | Type::MapIndef => self.map(visitor),
+            Type::Map | Type::MapIndef => self.map(None, visitor),
             _ => match cbor.tag()? {
                 SOME => visitor.visit_some(self),
-                NAME => visitor.visit_borrowed_str(self.name()?),
+                NAME => visitor.visit_borrowed_str(self.names.read(cbor)?.text),
                 CHAR => visitor.visit_char(cbor.char()?),
                 U128 => visitor.visit_u128(cbor.u128()?),
                 I128 => visitor.visit_i128(cbor.i128()?),
@@ -98,9 +136,24 @@ impl<'de> Reader<'de> {
         parts.finish().map(|()| value)
     }
 
-    fn map<V: Visitor<'de>>(&mut self, visitor: V) -> Read<V::Value> {
-        let mut parts = Parts::new(self.cbor.map()?, self);
-        let value = visitor.visit_map(&mut parts)?;
+    /// `fields` are those of the struct that reads it, if one does.
+    fn map<V: Visitor<'de>>(
+        &mut self,
+        fields: Option<&'static [Name]>,
+        visitor: V,
+    ) -> Read<V::Value> {
+        self.doubts.has_guessed |= fields.is_some_and(has_twins);
+        let parts = Parts::new(self.cbor.map()?, self);
+        let mut entries = Entries { parts, fields, known: 0, unknown: Vec::new() };
+        let value = visitor.visit_map(&mut entries)?;
+        let Entries { parts, known, mut unknown, .. } = entries;
+        let doubts = &mut parts.reader.doubts;
+        if fields.is_some_and(|fields| known != fields.len()) {
+            doubts.has_misplaced = true;
+        } else {
+            unknown.retain(|name| !doubts.unread_fields.contains(name));
+            doubts.unread_fields.extend(unknown);
+        }
         parts.finish().map(|()| value)
     }
 
@@ -138,7 +191,8 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     type Error = Failure;
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
-        self.has_guessed = true;
+        self.doubts.has_guessed = true;
+        self.doubts.is_root_buffered |= self.cbor.position() == 0;
         self.item(visitor)
     }
 
@@ -158,20 +212,28 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         deserialize_bool() deserialize_i128() deserialize_u128() deserialize_f32() deserialize_f64()
         deserialize_char() deserialize_str() deserialize_string() deserialize_bytes() deserialize_byte_buf()
         deserialize_unit() deserialize_unit_struct(Name) deserialize_seq() deserialize_tuple(usize)
-        deserialize_map() deserialize_ignored_any()
+        deserialize_ignored_any()
+    }
+
+    // A struct that flattens another gives no length, and may have no key.
+    fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
+        self.doubts.has_guessed |= self.cbor.datatype()? == Type::MapIndef;
+        self.item(visitor)
     }
 
     fn deserialize_struct<V>(self, _: Name, fields: &'static [Name], visitor: V) -> Read<V::Value>
     where
         V: Visitor<'de>,
     {
-        self.has_guessed |= has_twins(fields);
-        self.item(visitor)
+        match self.cbor.datatype()? {
+            Type::Map | Type::MapIndef => self.map(Some(fields), visitor),
+            _ => self.item(visitor),
+        }
     }
 
     // A struct that flattens another is written as a map, where a field's name looks like any key.
     fn deserialize_identifier<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
-        self.has_guessed |= self.cbor.datatype()? == Type::String;
+        self.doubts.has_guessed |= self.cbor.datatype()? == Type::String;
         self.item(visitor)
     }
 
@@ -200,23 +262,36 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     where
         V: Visitor<'de>,
     {
-        self.has_guessed |= has_twins(variants);
-        if self.tag_among(&[NAME])?.is_some() {
-            return visitor.visit_enum(BorrowedStrDeserializer::new(self.name()?));
-        }
-        match self.cbor.map()? {
-            Some(1) => visitor.visit_enum(self),
-            _ => Err(de::Error::invalid_type(de::Unexpected::Map, &visitor)),
+        self.doubts.has_guessed |= has_twins(variants);
+        let has_contents = self.cbor.datatype()? == Type::Map && self.cbor.map()? == Some(1);
+        let name = match self.name()? {
+            Some(name) => name,
+            None if has_contents => return visitor.visit_enum(Variant(None, self)),
+            None => {
+                return Err(de::Error::invalid_type(de::Unexpected::Other("no variant"), &visitor));
+            }
+        };
+        self.doubts.has_misplaced |= !name.is_in_place(variants);
+        match has_contents {
+            true => visitor.visit_enum(Variant(Some(name.text), self)),
+            false => visitor.visit_enum(BorrowedStrDeserializer::new(name.text)),
         }
     }
 }
 
-impl<'de> de::EnumAccess<'de> for &mut Reader<'de> {
-    type Error = Failure;
-    type Variant = Self;
+/// A variant with contents, and its name if that has been read.
+struct Variant<'a, 'de>(Option<&'de str>, &'a mut Reader<'de>);
 
-    fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Read<(S::Value, Self)> {
-        Ok((seed.deserialize(&mut *self)?, self))
+impl<'a, 'de> de::EnumAccess<'de> for Variant<'a, 'de> {
+    type Error = Failure;
+    type Variant = &'a mut Reader<'de>;
+
+    fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Read<(S::Value, Self::Variant)> {
+        let variant = match self.0 {
+            Some(name) => seed.deserialize(BorrowedStrDeserializer::new(name)),
+            None => seed.deserialize(&mut *self.1),
+        };
+        Ok((variant?, self.1))
     }
 }
 
@@ -235,8 +310,12 @@ impl<'de> de::VariantAccess<'de> for &mut Reader<'de> {
         self.unnamed_fields(len, visitor)
     }
 
-    fn struct_variant<V: Visitor<'de>>(self, _: &[Name], visitor: V) -> Read<V::Value> {
-        self.map(visitor)
+    fn struct_variant<V: Visitor<'de>>(
+        self,
+        fields: &'static [Name],
+        visitor: V,
+    ) -> Read<V::Value> {
+        self.map(Some(fields), visitor)
     }
 }
 
@@ -297,11 +376,17 @@ impl<'de> de::SeqAccess<'de> for Parts<'_, 'de> {
             return Ok(None);
         }
         let element = if let Some([byte]) = self.unpack(PACKED_U8) {
-            seed.deserialize(Unpacked(byte))
+            seed.deserialize(Unpacked(byte, &mut self.reader.doubts.has_guessed))
         } else if let Some(number) = self.unpack(PACKED_F64) {
-            seed.deserialize(Unpacked(f64::from_le_bytes(number)))
+            seed.deserialize(Unpacked(
+                f64::from_le_bytes(number),
+                &mut self.reader.doubts.has_guessed,
+            ))
         } else if let Some(number) = self.unpack(PACKED_F32) {
-            seed.deserialize(Unpacked(f32::from_le_bytes(number)))
+            seed.deserialize(Unpacked(
+                f32::from_le_bytes(number),
+                &mut self.reader.doubts.has_guessed,
+            ))
         } else {
             seed.deserialize(&mut *self.reader)
         };
@@ -313,31 +398,78 @@ impl<'de> de::SeqAccess<'de> for Parts<'_, 'de> {
     }
 }
 
-impl<'de> de::MapAccess<'de> for Parts<'_, 'de> {
-    type Error = Failure;
+/// A map that is being read, and how its names compare with the `fields` that its reader has.
+struct Entries<'a, 'de> {
+    parts: Parts<'a, 'de>,
+    fields: Option<&'static [Name]>,
+    known: usize,
+    unknown: Vec<&'de str>,
+}
 
-    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Read<Option<S::Value>> {
-        self.advance()?.then(|| seed.deserialize(&mut *self.reader)).transpose()
-    }
-
-    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Read<S::Value> {
-        seed.deserialize(&mut *self.reader)
-    }
-
-    fn size_hint(&self) -> Option<usize> {
-        de::SeqAccess::size_hint(self)
+impl<'de> Entries<'_, 'de> {
+    /// Notes the next key if it is a name, and takes the entry if it is a field that was left out.
+    fn passes_over(&mut self) -> Read<bool> {
+        let reader = &mut *self.parts.reader;
+        let (start, given) = (reader.cbor.position(), reader.names.0.len());
+        let Some(name) = reader.name()? else { return Ok(false) };
+        if let Some(fields) = self.fields {
+            let is_in_place = name.is_in_place(fields);
+            reader.doubts.has_misplaced |= !is_in_place;
+            match is_in_place || fields.contains(&name.text) {
+                true => self.known += 1,
+                false => self.unknown.push(name.text),
+            }
+        }
+        if reader.tag_among(&[SKIPPED])?.is_some() {
+            reader.cbor.null()?;
+            return Ok(true);
+        }
+        reader.cbor.set_position(start);
+        reader.names.0.truncate(given);
+        Ok(false)
     }
 }
 
-/// A number from a packed run. Unlike serde's own deserialisers of numbers, it can be read as a newtype.
-struct Unpacked<T>(T);
+impl<'de> de::MapAccess<'de> for Entries<'_, 'de> {
+    type Error = Failure;
 
-impl<'de, T: IntoDeserializer<'de, Failure>> Deserializer<'de> for Unpacked<T> {
+    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Read<Option<S::Value>> {
+        while self.parts.advance()? {
+            if !self.passes_over()? {
+                return seed.deserialize(&mut *self.parts.reader).map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Read<S::Value> {
+        seed.deserialize(&mut *self.parts.reader)
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        de::SeqAccess::size_hint(&self.parts)
+    }
+}
+
+/// A number from a packed run, and [`Doubts::has_guessed`]. Unlike serde's own deserialisers of numbers, it can be
+/// read as a newtype.
+struct Unpacked<'a, T>(T, &'a mut bool);
+
+impl<'de, T: IntoDeserializer<'de, Failure>> Unpacked<'_, T> {
+    fn item<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
+        self.0.into_deserializer().deserialize_any(visitor)
+    }
+}
+
+impl<'de, T: IntoDeserializer<'de, Failure>> Deserializer<'de> for Unpacked<'_, T> {
     type Error = Failure;
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
-        self.0.into_deserializer().deserialize_any(visitor)
+        *self.1 = true;
+        self.item(visitor)
     }
+
+    expected! { deserialize_u8() deserialize_f32() deserialize_f64() deserialize_ignored_any() }
 
     fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: Name, visitor: V) -> Read<V::Value> {
         visitor.visit_newtype_struct(self)
@@ -348,8 +480,8 @@ impl<'de, T: IntoDeserializer<'de, Failure>> Deserializer<'de> for Unpacked<T> {
     }
 
     serde::forward_to_deserialize_any! {
-        bool i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 char str string bytes byte_buf unit unit_struct
-        seq tuple tuple_struct map struct enum identifier ignored_any
+        bool i8 i16 i32 i64 i128 u16 u32 u64 u128 char str string bytes byte_buf unit unit_struct
+        seq tuple tuple_struct map struct enum identifier
     }
 }
 

@@ -7,26 +7,30 @@
 //! |---|---|
 //! | `None`; `()` | null; undefined |
 //! | `Some(x)` | [`SOME`], then `x` |
-//! | struct | a map from names to values |
+//! | struct | a map from names to values, with [`SKIPPED`] and null for a field that is left out |
 //! | variant | its name, or a map from its name to its contents |
-//! | a name | [`NAME`], then its text the first time, and after that its number in order of appearance |
+//! | a name | [`NAME`], then its text and its place in its type the first time, and after that its number in order of appearance |
 //! | sequence | an array; in a long one, one tagged byte string stands for the leading `u8`s, `f32`s or `f64`s |
 //!
 //! A job's threads all run one executable, so no other version of this code ever reads these bytes.
 //! `journal/sdk-encoding.md` compares the alternatives.
 
 mod de;
+mod digest;
+#[cfg(test)]
+mod nestings;
 mod probe;
 mod ser;
 mod shape;
 #[cfg(test)]
 mod tests;
+mod twins;
 
 use crate::Error;
+use digest::digest;
 use minicbor::data::Tag;
-use probe::Probe;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, Expected, Unexpected};
 use std::any::type_name;
 use std::convert::Infallible;
 use std::fmt::Display;
@@ -42,6 +46,10 @@ const PACKED_F32: Tag = Tag::new(12);
 const PACKED_F64: Tag = Tag::new(13);
 /// Never sent: see [`probe`].
 const POISON: Tag = Tag::new(14);
+const SKIPPED: Tag = Tag::new(15);
+
+/// The field that a channel's sender is written in. Its weight may differ from the one that was sent.
+const SENDER: &str = "tidewater_sender";
 
 /// Appends the value to `bytes`.
 pub fn encode(value: &impl Serialize, bytes: Vec<u8>) -> Result<Vec<u8>, Error> {
@@ -56,40 +64,31 @@ pub fn encode_checked<T: Serialize>(value: &T, bytes: Vec<u8>) -> Result<Vec<u8>
     Ok(bytes)
 }
 
-/// If the type had to guess what it read, as an untagged enum does, the result is encoded again and compared.
+/// Unless each part was read in the place that it was written from, the result is encoded again and compared.
 pub fn decode_checked<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
-    let de::Taken { value, rest: hash, has_guessed } = de::take(bytes).map_err(unreadable::<T>)?;
+    let de::Taken { value, rest: hash, mut doubts } = de::take(bytes).map_err(unreadable::<T>)?;
     if hash.len() != size_of::<u64>() {
         return Err(unreadable::<T>("bytes are left over"));
+    } else if !doubts.has_guessed && !doubts.has_misplaced {
+        return Ok(value);
     }
-    if has_guessed && let Some(name) = crate::parcel::probing(|| untagged_inside(&value))? {
-        return Err(unreadable::<T>(format_args!(
-            "serde does not say which variant of the untagged enum `{name}` was written; \
-             give that enum a tag, or send it by itself"
-        )));
+    let find_twins = || twins::doubt(&value, doubts.is_root_buffered);
+    if doubts.has_guessed
+        && let Some(why) = crate::parcel::probing(find_twins)?
+    {
+        return Err(unreadable::<T>(why));
     }
-    if has_guessed && !encode_checked(&value, Vec::with_capacity(bytes.len()))?.ends_with(hash) {
+    let again = encode_checked(&value, Vec::with_capacity(bytes.len()))?;
+    doubts.unread_fields.push(SENDER);
+    let contents = |bytes| digest(bytes, &doubts.unread_fields);
+    let has_same_types = !doubts.has_guessed || again.ends_with(hash);
+    if !has_same_types || again != bytes && contents(&again)? != contents(bytes)? {
         return Err(unreadable::<T>(
             "it would arrive as another value, as when an earlier variant of an untagged enum fits too; \
-             give such an enum a tag, give each part a name of its own, and skip fields on both sides",
+             give such an enum a tag, give each part a name of its own, and rename or skip fields on both sides",
         ));
     }
     Ok(value)
-}
-
-fn untagged_inside<T: Serialize + DeserializeOwned>(value: &T) -> Result<Option<String>, Error> {
-    let mut probe = Probe::resume::<T>();
-    loop {
-        let bytes = ser::poison(value, &mut probe)?;
-        if !probe.has_replaced() {
-            probe.keep();
-            return Ok(None);
-        }
-        if let Some(name) = probe::unmatched_inside::<T>(|| drop(de::take::<T>(&bytes))) {
-            return Ok(Some(name));
-        }
-        probe.clear_replaced();
-    }
 }
 
 /// Whether the serialiser writes this encoding, though perhaps through one of serde's own adapters.
@@ -143,6 +142,16 @@ impl serde::de::Error for Failure {
         let failure = Self::new(why);
         probe::on_error::<T>(&failure.0);
         failure
+    }
+
+    fn invalid_type(found: Unexpected, expected: &dyn Expected) -> Self {
+        probe::on_invalid_type(found);
+        Self::new(format_args!("invalid type: {found}, expected {expected}"))
+    }
+
+    fn invalid_value(found: Unexpected, expected: &dyn Expected) -> Self {
+        probe::on_invalid_value(found, expected);
+        Self::new(format_args!("invalid value: {found}, expected {expected}"))
     }
 }
 

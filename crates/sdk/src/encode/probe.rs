@@ -1,19 +1,22 @@
-//! Finds untagged enums inside a value, so that it can be refused.
+//! Chooses the parts of a value at which to look for [twins](super::twins), and notes how its type takes that.
 //!
-//! serde never says which variant of one it writes, so `A(u32)` cannot be told from `B(u32)`. Nor does it say that a
+//! serde never says which variant of an untagged enum it writes, so `A(u32)` cannot be told from `B(u32)`. Nor does it say that a
 //! type is one, until no variant fits. So the value is written with one part replaced by an item that no type takes,
 //! and read back. A thread does that once for each *place*: a type, in a field of a variant of a type.
 
 use super::shape::Shape;
-use serde::de::Unexpected;
+use serde::de::{Expected, Unexpected};
 use std::any::type_name;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hasher;
 use std::mem::{self, ManuallyDrop};
+use std::ops::Range;
 
 /// serde writes tags and flattened fields' names as `str`. A hand-written `Serialize` may so write data too.
-const MOST_NAMES_IN_A_TYPE: usize = 1024;
+pub(super) const MOST_NAMES_IN_A_TYPE: usize = 1024;
+/// A flattened enum may write no part at all, so a map also gets this key. Its struct passes that on, and no variant takes it.
+pub(super) const POISON_KEY: f64 = f64::MIN;
 
 thread_local! {
     // Neither has a destructor, so that the destructors of a program's own thread-locals can still receive.
@@ -23,21 +26,28 @@ thread_local! {
 
 #[derive(Default)]
 pub(super) struct Probe {
-    /// The places that hold no untagged enum.
+    /// The places that have been tried.
     cleared: BTreeSet<u64>,
     names: BTreeMap<&'static str, BTreeSet<Box<str>>>,
     root: Shape,
     at: Position,
-    /// The `str` that has just been written.
-    text: Option<Box<str>>,
-    /// The place of the part that has been replaced.
-    replaced: Option<u64>,
+    /// The `str` that has just been written, and where.
+    text: Option<(Box<str>, Range<usize>)>,
+    trial: Option<Trial>,
+}
+
+pub(super) enum Trial {
+    Poison,
+    /// These bytes are a text that may name a variant.
+    Tag(Range<usize>),
 }
 
 /// How far the writing of one part has got.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Position {
     of_type: &'static str,
+    is_key: bool,
+    place: Shape,
     variant: Shape,
     field: Shape,
 }
@@ -54,45 +64,62 @@ impl Probe {
         KEPT.with(|kept| kept.replace(self));
     }
 
-    pub fn has_replaced(&self) -> bool {
-        self.replaced.is_some()
+    pub fn take_trial(&mut self) -> Option<Trial> {
+        self.trial.take()
     }
 
-    pub fn clear_replaced(&mut self) {
-        self.cleared.extend(self.replaced.take());
+    /// Whether the rest of a list may be left out. A tag's trial reads the value once for each variant.
+    pub fn has_enough(&self) -> bool {
+        matches!(self.trial, Some(Trial::Tag(_)))
+    }
+
+    /// Whether the place is new, and the first such in this writing.
+    fn begin(&mut self, place: Shape, trial: Trial) -> bool {
+        let is_due = self.trial.is_none() && self.cleared.insert(place.finish());
+        if is_due {
+            self.trial = Some(trial);
+        }
+        is_due
+    }
+
+    /// Whether the map that ends here gets [`POISON_KEY`].
+    pub fn poisons_map(&mut self) -> bool {
+        self.begin(self.at.variant, Trial::Poison)
     }
 
     /// Begins a part, and returns what [`Self::leave`] needs. `None`: it is the one to replace.
-    pub fn enter<T: ?Sized>(&mut self) -> Option<Position> {
+    pub fn enter<T: ?Sized>(&mut self, is_key: bool) -> Option<Position> {
         let mut variant = self.root;
         variant.add_type::<T>();
         let mut place = variant;
         place.write_u64(self.at.variant.finish());
         place.write_u64(self.at.field.finish());
-        if self.replaced.is_none() && !self.cleared.contains(&place.finish()) {
-            self.replaced = Some(place.finish());
+        if self.begin(place, Trial::Poison) {
             return None;
         }
-        let inner = Position { of_type: type_name::<T>(), variant, field: Shape::default() };
+        let inner =
+            Position { of_type: type_name::<T>(), is_key, place, variant, field: Shape::default() };
         Some(mem::replace(&mut self.at, inner))
     }
 
-    pub fn leave(&mut self, outer: Position, is_key: bool) {
-        self.at = outer;
-        let Some(text) = self.text.take() else { return };
+    pub fn leave(&mut self, outer: Position) {
+        let Position { is_key, mut place, .. } = mem::replace(&mut self.at, outer);
+        let Some((text, bytes)) = self.text.take() else { return };
         let names = self.names.entry(outer.of_type).or_default();
         if names.len() < MOST_NAMES_IN_A_TYPE || names.contains(&text) {
             if is_key {
                 self.on_field(text.as_bytes())
             } else {
+                place.add_name(&text);
+                self.begin(place, Trial::Tag(bytes));
                 self.on_variant(&text)
             }
             self.names.entry(outer.of_type).or_default().insert(text);
         }
     }
 
-    pub fn on_text(&mut self, text: &str) {
-        self.text = (self.at.of_type == "str").then(|| text.into());
+    pub fn on_text(&mut self, text: &str, bytes: Range<usize>) {
+        self.text = (self.at.of_type == "str").then(|| (text.into(), bytes));
     }
 
     pub fn on_variant(&mut self, name: &str) {
@@ -105,31 +132,41 @@ impl Probe {
     }
 }
 
-/// What types have said as a poisoned value was read, even if another type then ignored it.
+/// What types have said as a value was read, even if another type then ignored it.
 #[derive(Default)]
-struct Errors {
-    /// How often the poison was refused.
-    attempts: usize,
+pub(super) struct Errors {
+    /// How often each kind of poison was refused.
+    pub refused_values: usize,
+    pub refused_keys: usize,
     /// Those with a fixed text, as an untagged enum gives once it has tried every variant.
-    verdicts: Vec<Box<str>>,
+    pub verdicts: Vec<Box<str>>,
+    /// An enum has no variant of the number that it was given.
+    pub is_out_of_range: bool,
+}
+
+pub(super) fn watch<T>(read: impl FnOnce() -> T) -> (T, Errors) {
+    ERRORS.with(|errors| errors.replace(Some(Errors::default())));
+    (read(), ERRORS.with(|errors| errors.take()).unwrap_or_default())
+}
+
+fn note(change: impl FnOnce(&mut Errors)) {
+    ERRORS.with(|errors| errors.borrow_mut().as_mut().map(change));
 }
 
 pub(super) fn on_error<T>(why: &str) {
-    ERRORS.with(|errors| {
-        let Some(errors) = &mut *errors.borrow_mut() else { return };
-        errors.attempts += usize::from(why.contains(&Unexpected::NewtypeStruct.to_string()));
-        errors.verdicts.extend((type_name::<T>() == "&str").then(|| why.into()));
+    note(|errors| errors.verdicts.extend((type_name::<T>() == "&str").then(|| why.into())));
+}
+
+pub(super) fn on_invalid_type(found: Unexpected) {
+    note(|errors| {
+        errors.refused_values += usize::from(found == Unexpected::NewtypeStruct);
+        errors.refused_keys += usize::from(found == Unexpected::Float(POISON_KEY));
     });
 }
 
-/// The name of an untagged enum that `read` finds no variant of, other than the `T` that it reads.
-pub(super) fn unmatched_inside<T>(read: impl FnOnce()) -> Option<String> {
-    ERRORS.with(|errors| errors.replace(Some(Errors::default())));
-    read();
-    let errors = ERRORS.with(|errors| errors.take()).filter(|errors| errors.attempts > 1)?;
-    let prefix = "data did not match any variant of untagged enum ";
-    let mut names = Vec::from_iter(errors.verdicts.iter().map(|it| it.trim_start_matches(prefix)));
-    let outermost = type_name::<T>().split('<').next()?.rsplit("::").next()?;
-    names.pop_if(|last| *last == outermost);
-    names.first().map(|&name| name.into())
+pub(super) fn on_invalid_value(found: Unexpected, expected: &dyn Expected) {
+    note(|errors| {
+        errors.is_out_of_range |= matches!(found, Unexpected::Unsigned(_))
+            && expected.to_string().starts_with("variant index");
+    });
 }

@@ -3,9 +3,11 @@
 //! The format calls itself human-readable, as serde's buffer for flattened fields and tagged enums always does.
 //! Otherwise a type such as `IpAddr` would be written in one form and read in the other.
 
-use super::probe::Probe;
+use super::probe::{POISON_KEY, Probe};
 use super::shape::Shape;
-use super::{CHAR, Failure, I128, NAME, PACKED_F32, PACKED_F64, PACKED_U8, POISON, SOME, U128};
+use super::{
+    CHAR, Failure, I128, NAME, PACKED_F32, PACKED_F64, PACKED_U8, POISON, SKIPPED, SOME, U128,
+};
 use minicbor::Encoder;
 use minicbor::data::Tag;
 use serde::ser::{self, Serialize, Serializer};
@@ -38,7 +40,7 @@ pub(super) fn poison(value: &impl Serialize, probe: &mut Probe) -> Result<Vec<u8
 
 struct Writer {
     cbor: Encoder<Vec<u8>>,
-    names: Vec<Name>,
+    names: Vec<(Name, u32)>,
     shape: Shape,
     probe: Option<Probe>,
 }
@@ -53,14 +55,15 @@ impl Writer {
         Item { writer: self, run: None }.write(value, false)
     }
 
-    fn name(&mut self, name: Name) -> Done {
+    /// `place` says which field or variant it is.
+    fn name(&mut self, name: Name, place: u32) -> Done {
         self.shape.add_name(name);
         self.cbor.tag(NAME)?;
-        match self.names.iter().position(|&known| std::ptr::eq(known, name)) {
+        match self.names.iter().position(|known| std::ptr::eq(known.0, name) && known.1 == place) {
             Some(number) => self.cbor.u64(number as u64)?,
             None => {
-                self.names.push(name);
-                self.cbor.str(name)?
+                self.names.push((name, place));
+                self.cbor.str(name)?.u32(place)?
             }
         };
         Ok(())
@@ -80,10 +83,10 @@ impl Writer {
         self.of_type(name)
     }
 
-    fn variant(&mut self, name: Name) -> Result<&mut Self, Failure> {
+    fn variant(&mut self, name: Name, nth: u32) -> Result<&mut Self, Failure> {
         self.probe.iter_mut().for_each(|probe| probe.on_variant(name));
         self.cbor.map(1)?;
-        self.name(name)?;
+        self.name(name, nth)?;
         Ok(self)
     }
 
@@ -124,9 +127,11 @@ impl Item<'_> {
     fn write<T: Serialize + ?Sized>(self, value: &T, is_key: bool) -> Done {
         let Self { writer, run } = self;
         let Some(probe) = &mut writer.probe else { return value.serialize(Item { writer, run }) };
-        let Some(outer) = probe.enter::<T>() else { return Ok(writer.cbor.tag(POISON)?.ok()?) };
+        let Some(outer) = probe.enter::<T>(is_key) else {
+            return Ok(writer.cbor.tag(POISON)?.ok()?);
+        };
         value.serialize(Item { writer, run })?;
-        writer.probe.iter_mut().for_each(|probe| probe.leave(outer, is_key));
+        writer.probe.iter_mut().for_each(|probe| probe.leave(outer));
         Ok(())
     }
 
@@ -217,8 +222,10 @@ impl<'a> Serializer for Item<'a> {
     }
 
     fn serialize_str(self, text: &str) -> Done {
-        self.writer.probe.iter_mut().for_each(|probe| probe.on_text(text));
-        Ok(self.writer.of_type("str").cbor.str(text)?.ok()?)
+        let start = self.writer.cbor.writer().len();
+        let end = self.writer.of_type("str").cbor.str(text)?.writer().len();
+        self.writer.probe.iter_mut().for_each(|probe| probe.on_text(text, start..end));
+        Ok(())
     }
 
     fn serialize_none(self) -> Done {
@@ -239,7 +246,7 @@ impl<'a> Serializer for Item<'a> {
     }
 
     fn serialize_unit_variant(self, name: Name, nth: u32, variant: Name) -> Done {
-        self.writer.of_enum(name, nth).name(variant)
+        self.writer.of_enum(name, nth).name(variant, nth)
     }
 
     fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: Name, value: &T) -> Done {
@@ -251,15 +258,21 @@ impl<'a> Serializer for Item<'a> {
     where
         T: Serialize + ?Sized,
     {
-        self.writer.of_enum(name, nth).variant(variant)?.value(value)
+        self.writer.of_enum(name, nth).variant(variant, nth)?.value(value)
     }
 
     // Only here is a set told from a list, or one empty list from another.
     fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Done {
         self.writer.shape.add_type::<I>();
-        let mut items = items.into_iter();
-        let mut parts = self.serialize_seq(exact_len(&items))?;
-        items.try_for_each(|item| parts.member(&item))?;
+        let items = items.into_iter();
+        let may_stop = self.writer.probe.as_ref().is_some_and(|probe| !probe.has_enough());
+        let mut parts = self.serialize_seq(exact_len(&items).filter(|_| !may_stop))?;
+        for item in items {
+            parts.member(&item)?;
+            if may_stop && parts.writer.probe.as_ref().is_some_and(Probe::has_enough) {
+                break;
+            }
+        }
         parts.finish()
     }
 
@@ -292,11 +305,11 @@ impl<'a> Serializer for Item<'a> {
     }
 
     fn serialize_tuple_variant(self, name: Name, nth: u32, variant: Name, len: usize) -> Begun<'a> {
-        self.writer.of_enum(name, nth).variant(variant)?.array(Some(len))
+        self.writer.of_enum(name, nth).variant(variant, nth)?.array(Some(len))
     }
 
     fn serialize_map(self, len: Option<usize>) -> Begun<'a> {
-        self.writer.map(len)
+        Ok(Parts { may_flatten: len.is_none(), ..self.writer.map(len)? })
     }
 
     // A hand-written `Serialize` may miscount its fields, which JSON and positional formats never notice.
@@ -305,7 +318,7 @@ impl<'a> Serializer for Item<'a> {
     }
 
     fn serialize_struct_variant(self, name: Name, nth: u32, variant: Name, _: usize) -> Begun<'a> {
-        self.writer.of_enum(name, nth).variant(variant)?.map(None)
+        self.writer.of_enum(name, nth).variant(variant, nth)?.map(None)
     }
 }
 
@@ -315,6 +328,7 @@ struct Parts<'a> {
     len: Option<usize>,
     written: usize,
     run: Option<Run>,
+    may_flatten: bool,
     /// The shape of all that came before.
     outer: Shape,
     /// The sum of its members' shapes, since a hash table comes back in another order.
@@ -325,7 +339,7 @@ impl<'a> Parts<'a> {
     #[inline]
     fn new(writer: &'a mut Writer, len: Option<usize>) -> Self {
         let outer = mem::take(&mut writer.shape);
-        Self { writer, len, written: 0, run: None, outer, members: 0 }
+        Self { writer, len, written: 0, run: None, may_flatten: false, outer, members: 0 }
     }
 
     #[inline]
@@ -367,13 +381,26 @@ impl<'a> Parts<'a> {
 
     fn field(&mut self, name: Name, value: &(impl Serialize + ?Sized)) -> Done {
         self.writer.probe.iter_mut().for_each(|probe| probe.on_field(name.as_bytes()));
-        self.writer.name(name)?;
+        self.field_name(name)?;
         self.writer.value(value)
+    }
+
+    fn skipped_field(&mut self, name: Name) -> Done {
+        self.field_name(name)?;
+        Ok(self.writer.cbor.tag(SKIPPED)?.null()?.ok()?)
+    }
+
+    fn field_name(&mut self, name: Name) -> Done {
+        self.written += 1;
+        self.writer.name(name, self.written as u32 - 1)
     }
 
     #[inline]
     fn finish(self) -> Done {
-        let Self { writer, len, written, run, outer, members } = self;
+        let Self { writer, len, written, run, may_flatten, outer, members } = self;
+        if may_flatten && writer.probe.as_mut().is_some_and(Probe::poisons_map) {
+            writer.cbor.f64(POISON_KEY)?.null()?;
+        }
         let fields = mem::replace(&mut writer.shape, outer).finish();
         writer.shape.write_u64(fields.wrapping_add(members));
         if let Some(run) = run {
@@ -388,7 +415,7 @@ impl<'a> Parts<'a> {
 }
 
 macro_rules! parts {
-    ($kind:ident: $($method:ident($($name:ident)?) = $write:ident),*) => {
+    ($kind:ident: $($method:ident($($name:ident)?) = $write:ident),* $(; $skip:ident)?) => {
         impl ser::$kind for Parts<'_> {
             type Ok = ();
             type Error = Failure;
@@ -397,6 +424,10 @@ macro_rules! parts {
             fn $method<T: Serialize + ?Sized>(&mut self, $($name: Name,)? part: &T) -> Done {
                 self.$write($($name,)? part)
             })*
+
+            $(fn $skip(&mut self, name: Name) -> Done {
+                self.skipped_field(name)
+            })?
 
             #[inline]
             fn end(self) -> Done {
@@ -411,5 +442,5 @@ parts!(SerializeTuple: serialize_element() = element);
 parts!(SerializeTupleStruct: serialize_field() = unnamed_field);
 parts!(SerializeTupleVariant: serialize_field() = unnamed_field);
 parts!(SerializeMap: serialize_key() = begin_member, serialize_value() = end_member);
-parts!(SerializeStruct: serialize_field(name) = field);
-parts!(SerializeStructVariant: serialize_field(name) = field);
+parts!(SerializeStruct: serialize_field(name) = field; skip_field);
+parts!(SerializeStructVariant: serialize_field(name) = field; skip_field);

@@ -1,0 +1,168 @@
+//! Each awkward value is put in every container, and that in every other. It must never arrive as another value.
+
+use super::{decode_checked, encode_checked};
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
+use std::collections::{BTreeMap, HashMap};
+use std::fmt::Debug;
+
+trait Value: Clone + Debug + DeserializeOwned + PartialEq + Serialize + 'static {}
+impl<T: Clone + Debug + DeserializeOwned + PartialEq + Serialize + 'static> Value for T {}
+
+macro_rules! types {
+    ($($item:item)*) => {$(#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)] $item)*};
+}
+
+mod wrapper {
+    use super::*;
+
+    types! {
+        /// It has the name of an enum that it may hold.
+        #[serde(transparent)]
+        pub struct Limit<T>(pub T);
+
+        pub struct Field<T> { pub inner: T }
+
+        pub struct Flat<T> { #[serde(flatten)] pub flat: T }
+
+        #[serde(tag = "kind")]
+        pub enum Internal<T> { Empty, Holds { inner: T } }
+    }
+}
+
+/// Calls `$check` on the value in each container.
+macro_rules! in_each {
+    ($check:ident($value:ident, $must_arrive:ident)) => {
+        let it = || $value.clone();
+        $check(it(), $must_arrive);
+        $check((7u8, it()), $must_arrive);
+        $check(Some(it()), $must_arrive);
+        $check(vec![it(); 16], $must_arrive);
+        $check(Cow::<T>::Owned(it()), $must_arrive);
+        $check(wrapper::Limit(it()), $must_arrive);
+        $check(wrapper::Flat { flat: wrapper::Field { inner: it() } }, $must_arrive);
+        $check(wrapper::Internal::Holds { inner: it() }, $must_arrive);
+    };
+}
+
+fn check<T: Value>(value: T, must_arrive: bool) {
+    match decode_checked::<T>(&encode_checked(&value, Vec::new()).unwrap()) {
+        Ok(arrived) => assert_eq!(arrived, value),
+        Err(error) => assert!(!must_arrive, "{value:?}: {error}"),
+    }
+}
+
+fn nest<T: Value>(value: T, must_arrive: bool) {
+    in_each!(check(value, must_arrive));
+}
+
+fn nest_twice<T: Value>(value: T, must_arrive: bool) {
+    in_each!(nest(value, must_arrive));
+}
+
+#[test]
+fn a_generic_untagged_enum_never_changes() {
+    types! {
+        #[serde(untagged)]
+        enum Limit<T> { AtLeast(T), AtMost(T) }
+    }
+    check(Limit::AtLeast(30u8), true);
+    nest_twice(Limit::AtMost(30u8), false);
+}
+
+#[test]
+fn packed_numbers_never_change() {
+    types! {
+        #[serde(untagged)]
+        enum Reading { Single(f32), Double(f64) }
+    }
+    nest(Reading::Double(16_777_217.25), false);
+}
+
+#[test]
+fn a_variant_that_takes_anything_hides_no_twin() {
+    types! {
+        #[serde(untagged)]
+        enum Open { Up(u32), Down(u32), #[serde(skip_serializing)] Other(IgnoredAny) }
+    }
+    check(Open::Up(1), true);
+    nest(Open::Down(1), false);
+}
+
+#[test]
+fn a_flattened_variant_with_no_field_never_changes() {
+    types! {
+        #[serde(untagged)]
+        enum Mode { Fast {}, Exact {} }
+    }
+    nest(wrapper::Flat { flat: Mode::Exact {} }, false);
+}
+
+#[test]
+fn a_field_that_is_renamed_on_one_side_never_changes() {
+    types! {
+        struct Swapped {
+            #[serde(rename(serialize = "high"))] low: u8,
+            #[serde(rename(serialize = "low"))] high: u8,
+        }
+
+        #[serde(rename_all(serialize = "camelCase"))]
+        struct Lost { time_limit: Option<u8> }
+    }
+    nest(Swapped { low: 1, high: 9 }, false);
+    nest(Lost { time_limit: Some(5) }, false);
+    nest(Lost { time_limit: None }, true);
+}
+
+#[test]
+fn a_variant_that_is_renamed_on_one_side_never_changes() {
+    types! {
+        enum Step { Up(u8), #[serde(rename(serialize = "Up"))] Down(u8) }
+    }
+    nest(Step::Up(1), true);
+    nest(Step::Down(1), false);
+}
+
+#[test]
+#[allow(unreachable_patterns)]
+fn tagged_variants_of_one_name_never_change() {
+    types! {
+        #[serde(tag = "step")]
+        enum Step {
+            Up { by: u8 },
+            #[serde(rename = "Up")] Down { by: u8 },
+            Pause,
+            #[serde(rename(serialize = "Pause"))] End,
+            #[serde(alias = "Leap")] Jump { by: u8 },
+        }
+    }
+    check(Step::Up { by: 1 }, true);
+    nest(Step::Jump { by: 1 }, true);
+    nest(Step::Down { by: 1 }, false);
+    nest(Step::End, false);
+    check(vec![Step::Jump { by: 1 }, Step::End], false);
+    check(wrapper::Flat { flat: Step::End }, false);
+}
+
+#[test]
+fn sound_values_arrive_wherever_they_are() {
+    types! {
+        #[serde(tag = "kind")]
+        enum Kind { First, Second, #[serde(other)] Unknown }
+
+        struct Options {
+            #[serde(alias = "cap", default, skip_serializing_if = "Option::is_none")]
+            limit: Option<u8>,
+            weights: HashMap<String, f32>,
+            kinds: Vec<Kind>,
+        }
+    }
+    let weights = (0..20u8).map(|n| (n.to_string(), n.into())).collect();
+    nest(
+        Options { limit: None, weights, kinds: vec![Kind::Second, Kind::Unknown, Kind::First] },
+        true,
+    );
+    nest(wrapper::Flat { flat: BTreeMap::from([("a".to_string(), 1u8)]) }, true);
+    nest_twice(0.1f64, true);
+}
