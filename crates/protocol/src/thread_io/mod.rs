@@ -435,7 +435,13 @@ impl ThreadIo {
                 (Command::Saved, _) => io.saved(fx),
                 (Command::Spawned(count), _) => {
                     fx.wake |= io.children.is_full();
+                    // What it asked a child that had no entry yet was dropped.
+                    let unasked =
+                        io.named_stream().filter(|key| io.children.is_unrecorded(key.peer));
                     io.children.record(count);
+                    if let Some(key) = unasked {
+                        io.inbox.poll(key, &mut fx.post(io.identity));
+                    }
                 }
                 (Command::Stored(mark), _) => {
                     fx.wake |= io.output.is_full();

@@ -253,7 +253,11 @@ impl ThreadIo {
 
     /// The stream of a receive that waits for ever, if it names its sender.
     pub(super) fn awaited_stream(&self) -> Option<Key> {
-        let wait = self.wait.as_ref().filter(|_| self.waits_for_ever())?;
+        self.named_stream().filter(|_| self.waits_for_ever())
+    }
+
+    pub(super) fn named_stream(&self) -> Option<Key> {
+        let wait = self.wait.as_ref()?;
         Some(Key { peer: wait.from?, port: wait.port })
     }
 
