@@ -16,4 +16,4 @@
 
 **Cost.** A byte for each name, and four for a skipped field. Structs with aliases or one-sided skips are encoded twice. A value that is compared is refused if it does not write the same again. That includes a `skip_deserializing` field which loses a value inside serde's buffer, where that cannot be told from a rename.
 
-**What failed.** Comparing every value was not built, since it would refuse plain structs that write a hash table as text. serde still hands over parts as `?Sized`, so inner discriminants cannot be read. A flattened `Option` whose contents write nothing cannot be told from `None`.
+**What failed.** Comparing every value was not built, since it would refuse plain structs that write a hash table as text. serde still hands over parts as `?Sized`, so inner discriminants cannot be read. A flattened `Option` whose contents write nothing cannot be told from `None`. serde's buffer does not pass the probe's key on, so a flattened variant with no field still changes if its struct lies in another flattened field, or in a `tag` or `untagged` enum.

@@ -91,12 +91,14 @@ fn a_variant_that_takes_anything_hides_no_twin() {
 }
 
 #[test]
-fn a_flattened_variant_with_no_field_never_changes() {
+fn a_flattened_variant_with_no_field_never_changes_outside_serdes_buffer() {
     types! {
         #[serde(untagged)]
         enum Mode { Fast {}, Exact {} }
     }
-    nest(wrapper::Flat { flat: Mode::Exact {} }, false);
+    let value = wrapper::Flat { flat: Mode::Exact {} };
+    check(vec![Some((7, value.clone()))], false);
+    check(value, false);
 }
 
 #[test]

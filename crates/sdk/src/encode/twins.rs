@@ -15,7 +15,11 @@ pub(super) fn doubt<T: Serialize + DeserializeOwned>(
     value: &T,
     is_root_buffered: bool,
 ) -> Result<Option<String>, Error> {
-    let (mut probe, may_root_retry) = (Probe::resume::<T>(), is_enum::<T>() && is_root_buffered);
+    let poison = minicbor::to_vec(super::POISON).expect("a vector takes any tag");
+    let may_root_retry = is_enum::<T>()
+        && is_root_buffered
+        && probe::watch(|| drop(de::take::<T>(&poison))).1.refused_values > 1;
+    let mut probe = Probe::resume::<T>();
     loop {
         let bytes = ser::poison(value, &mut probe)?;
         let doubt = match probe.take_trial() {
