@@ -8,7 +8,7 @@
 
 **Fix.** `MPI_Init` and `MPI_Finalize` tell the worker where a run begins and ends. If a later process of a thread ends in between, in whatever way, the thread fails with its status. Frames carry their run's number, and older ones are dropped. Runs take turns on two ports, so a rank that is still in `MPI_Finalize` cannot read the next run's.
 
-**Test.** In `tests/cases`: `mpi/script-hides-a-broken-run.py`, `mpi/run-takes-an-earlier-runs-messages.py`, `history/mpi-abort-under-a-script-succeeds.py`, `programs/mpi-abort-in-a-script-succeeds.py` and `programs/aborted-mpi-run-takes-the-next-runs-messages.py`.
+**Test.** In `tests/cases`: `mpi/script-hides-a-broken-run.py`, `mpi/run-takes-an-earlier-runs-messages.py`, `clients/second-mpi-run-of-a-script-hangs.py`, `history/mpi-abort-under-a-script-succeeds.py`, `programs/mpi-abort-in-a-script-succeeds.py` and `programs/aborted-mpi-run-takes-the-next-runs-messages.py`.
 
 **Cost.** The library is linked statically, so a program must be built again. After a crash, what is still in a pipe is lost. An abort first yields a few times, so that `tee` passes its message on.
 

@@ -4,7 +4,6 @@
 The listed MPI calls work, and so do scripts (S9, S10, N15). The second run hangs in an MPI_Send of 8 kB whose receive is
 posted, and the job shows as running. CONTROL=1 makes the two runs two jobs.
 """
-# Expected to fail.
 import os
 
 from rig import SCRATCH, Cluster, build, verdict
