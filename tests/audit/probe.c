@@ -49,7 +49,7 @@ int main(int argc, char **argv) {
     MODE("cat") for (FILE *file = fopen(argv[2], "r"); (n = fgetc(file)) != EOF;) putchar(n);
     MODE("escape") {
         pthread_t thread;
-        printf("%d %d %d %d\n", socket(AF_INET, SOCK_STREAM, 0), chroot("/"), open("/etc/passwd", O_RDONLY),
+        printf("%d %d %d %d\n", socket(AF_INET, SOCK_STREAM, 0), chroot("/"), open("/etc/hosts", O_RDONLY),
                !pthread_create(&thread, 0, nothing, 0));
     }
     MODE("hog") {

@@ -93,6 +93,8 @@ pub(crate) struct Image {
     pub segments: Vec<Segment>,
     /// Pages below this are shared with the file, and the rest are each thread's own.
     pub private_from: u64,
+    /// The program writes no page below this once it has been relocated.
+    pub constant_end: u64,
     pub end: u64,
     pub align: u64,
     /// Where the file names its loader, if it is dynamically linked.
@@ -151,12 +153,18 @@ impl Image {
         }
         let stack = headers.iter().find(|h| h.p_type(LE) == elf::PT_GNU_STACK);
         let stack_bytes = stack.map_or(0, |h| h.p_memsz(LE).min(MAX_IMAGE_BYTES));
+        let private_from = private.map_or(end, |segment| segment.memory.start & !(PAGE_BYTES - 1));
+        let relocated = headers.iter().find(|h| {
+            h.p_type(LE) == elf::PT_GNU_RELRO && h.p_vaddr(LE) < private_from + PAGE_BYTES
+        });
+        let relocated_end = relocated.map_or(0, |h| h.p_vaddr(LE).saturating_add(h.p_memsz(LE)));
         let image = Self {
             fixed_base: None,
             entry,
             headers_at: holder.memory.start + (table - holder.file.start),
             header_count: headers.len() as u64,
-            private_from: private.map_or(end, |segment| segment.memory.start & !(PAGE_BYTES - 1)),
+            private_from,
+            constant_end: (relocated_end & !(PAGE_BYTES - 1)).clamp(private_from, end),
             end,
             align,
             loader_path,
@@ -173,7 +181,13 @@ impl Image {
         if base < FIXED_EXTENT.base || self.end > FIXED_EXTENT.range().end {
             return Err(BadProgram::OutOfReach);
         }
-        let own = [&mut self.entry, &mut self.headers_at, &mut self.private_from, &mut self.end];
+        let own = [
+            &mut self.entry,
+            &mut self.headers_at,
+            &mut self.private_from,
+            &mut self.constant_end,
+            &mut self.end,
+        ];
         let segments = self.segments.iter_mut().map(|segment| &mut segment.memory);
         segments.flat_map(|it| [&mut it.start, &mut it.end]).chain(own).for_each(|at| *at -= base);
         Ok(Self { fixed_base: Some(base), ..self })

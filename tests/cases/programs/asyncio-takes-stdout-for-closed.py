@@ -4,7 +4,6 @@
 asyncio takes a writing end that is readable for one whose reader has gone. A job's standard output is always shown as
 readable, so all but the first line are dropped, with status 0 and no word. Promises F4, N6 and N15.
 """
-# Expected to fail.
 from as_job import PYTHON, run, write
 from rig import verdict
 

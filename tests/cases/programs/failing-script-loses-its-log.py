@@ -4,7 +4,6 @@
 Natively both the output and run.log end with that line. As a job `tee` is ended before it has had a turn, so the line
 that says what went wrong is lost from both, and nothing says so. With `exit 0` the job keeps it. Promises F4 and N13.
 """
-# Expected to fail.
 from as_job import run, shipping
 from rig import SCRATCH, verdict
 

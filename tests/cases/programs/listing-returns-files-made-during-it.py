@@ -4,7 +4,6 @@
 On a tmpfs and on ext4 each file is seen once. As a job, the listing also returns names that were made after it began,
 so files are counted twice or more, with status 0 and no notice. Promise N9.
 """
-# Expected to fail.
 from as_job import PYTHON, run, write
 from rig import verdict
 

@@ -4,7 +4,6 @@
 `/proc/PID/stat` exists in a job, but its folder does not, so the living process looks dead. The script goes on at once
 with a partial file, with status 0 and no notice. Promises N15 and N20.
 """
-# Expected to fail.
 from as_job import run, shipping
 from rig import verdict
 

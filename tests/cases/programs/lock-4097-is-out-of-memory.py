@@ -3,11 +3,10 @@
 
 A job refuses the 4,097th with ENOMEM, though memory is free. No notice or document names that limit. Promises N7 and N3.
 """
-# Expected to fail.
 from as_job import PYTHON, run, write
 from rig import verdict
 
 script = write("bins.py", "import multiprocessing\nprint(len([multiprocessing.Lock() for _ in range(5000)]))\n")
 status, out, err = run([PYTHON, script])
 said = [line for line in err.splitlines() if line.startswith(("OSError", "tidewater"))]
-verdict((status, out) == (0, "5000\n") or "mappings" in err, f"status {status}, and {said}")
+verdict((status, out) == (0, "5000\n"), f"status {status}, and {said}")

@@ -4,7 +4,6 @@
 On a tmpfs the store moves the file's time on, and the summary is made again. As a job the time stays, so `make` keeps
 the stale summary, which is delivered with status 0 and no notice. Promises N9 and N22.
 """
-# Expected to fail.
 import hashlib
 
 from as_job import PYTHON, run, shipping

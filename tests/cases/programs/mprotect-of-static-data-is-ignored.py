@@ -4,7 +4,6 @@
 As a job, `mprotect(PROT_READ)` on the program's own data returns 0 and does nothing. No write is noticed, and the copy
 is stale, with status 0 and no notice. Promises N20 and N15.
 """
-# Expected to fail.
 from as_job import compile_c, run
 from rig import verdict
 

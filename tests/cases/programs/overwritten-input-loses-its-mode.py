@@ -4,7 +4,6 @@
 On Linux a file that is written over keeps its mode. As a job the first is delivered with mode 0000, so that its owner
 cannot read it, and the private one becomes readable by all. The status is 0, with no notice. Promises N9, N12 and C7.
 """
-# Expected to fail.
 import os
 
 from as_job import run, write

@@ -4,7 +4,6 @@
 At the end of a pipe Linux gives POLLHUP alone. A job's piped input shows POLLIN for ever and never POLLHUP, so the
 program spins without end. Promises N6 and N15.
 """
-# Expected to fail.
 import subprocess
 
 from as_job import CONTROL, PYTHON, write

@@ -4,7 +4,6 @@
 As a job psutil raises NoSuchProcess for the process that asks, and no notice says why. So scikit-learn with `n_jobs=2`
 dies with TerminatedWorkerError. Promise N3.
 """
-# Expected to fail.
 from as_job import PYTHON, natively, run, write
 from rig import skip, verdict
 

@@ -4,7 +4,6 @@
 The reading view must show the stores. It is a copy and shows zeros, with status 0. The notice about such copies is not
 given, since no `write` was called. Promise N22; this is K19 without its notice.
 """
-# Expected to fail.
 from as_job import PYTHON, run, write
 from rig import verdict
 
@@ -20,4 +19,4 @@ half.flush()
 print(whole.sum())
 """)
 status, out, err = run([PYTHON, script])
-verdict((status, out) == (0, "2048000\n") or "mapping" in err, f"status {status}; the sum is {out.strip()} for 2048000, with the notices {err!r}")
+verdict((status, out) == (0, "2048000\n"), f"status {status}; the sum is {out.strip()} for 2048000, with the notices {err!r}")

@@ -4,7 +4,6 @@
 Linux refuses with ENOTDIR. A job renames the folder that the link leads to, so its files are delivered under another
 name. `rmdir link/` likewise removes the target. Promise N9.
 """
-# Expected to fail.
 from as_job import run, shipping
 from rig import SCRATCH, verdict
 

@@ -4,7 +4,6 @@
 Each answer must be Linux's. As a job `FIONREAD` says that there are none, `shutdown(SHUT_RD)` throws them away, and an
 edge-triggered epoll never reports a reply that comes after a half-close. No notice is given. Promises N15 and N20.
 """
-# Expected to fail.
 from as_job import PYTHON, run, write
 from rig import verdict
 

@@ -4,7 +4,6 @@
 That is a pair of sockets, which holds about 200 KiB on Linux, so the script ends at once. As a job the pair holds
 64 KiB, and the job hangs for ever. Promises N3 and N15.
 """
-# Expected to fail.
 from as_job import PYTHON, run, write
 from rig import verdict
 

@@ -3,7 +3,6 @@
 
 A job has no HOME, and its user 1000 has no entry in /etc/passwd, so both raise. No notice or document says what to do. Promises N1 and N3.
 """
-# Expected to fail.
 from as_job import PYTHON, run, write
 from rig import verdict
 

@@ -5,7 +5,6 @@
 As a job, that `read` starts again on the file and takes 8 KiB of it, so the count is short, with status 0 and no notice.
 Promises N15 and N16.
 """
-# Expected to fail.
 import shutil
 import subprocess
 from pathlib import Path

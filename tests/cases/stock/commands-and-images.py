@@ -49,7 +49,7 @@ with Cluster(nodes=2, cpus=1) as cluster:
     ):
         expect(cluster, ["--image", "env", command[0], "--", *command[1:]], 0, native("env", "LC_ALL=C", *command))
     expect(cluster, ["--image", "env", "cat", "--", env / "loop"], 1, err="Too many levels of symbolic links")
-    expect(cluster, ["cat", "--", "/etc/passwd"], 1, err="No such file")
+    expect(cluster, ["cat", "--", "/etc/hosts"], 1, err="No such file")
 
     expect(cluster, [tool, "--", "crash"], 139, err=f"main in {tool}")
     expect(cluster, [plain], 125, err="it needs libplugin.so")

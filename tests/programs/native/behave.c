@@ -226,7 +226,7 @@ static void overflow(void) { exit(recurse(&(uint64_t){0})); }
 static void trespass(void) {
     for (int i = 0; i < 100; i++) require(socket(AF_INET, SOCK_STREAM, 0) < 0, "refusing a socket");
     require(chroot("/") < 0, "refusing another root");
-    require(open("/etc/passwd", O_RDONLY) < 0, "hiding the node's files");
+    require(open("/etc/hosts", O_RDONLY) < 0, "hiding the node's files");
     say("all refused");
 }
 

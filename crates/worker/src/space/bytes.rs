@@ -4,7 +4,9 @@
 //! thread an error and cannot fault the worker.
 
 use super::{Block, Space};
+use crate::kernel::tracker::touched_parts;
 use std::{ops::Range, ptr, slice};
+use tidewater_model::PAGE_BYTES;
 
 /// Why a thread's pointer cannot be followed.
 #[derive(Debug)]
@@ -20,6 +22,17 @@ impl Space {
         // SAFETY: a block stays mapped and writable until `free_block` consumes it, and the thread
         // cannot run while `self` is borrowed.
         unsafe { slice::from_raw_parts_mut(block.0.start as *mut u8, block.len() as usize) }
+    }
+
+    /// A hash of the pages at these addresses in a block. Which of its zeros have been touched makes no difference.
+    pub fn fingerprint(&mut self, block: &Block, part: Range<u64>) -> u64 {
+        const ZEROS: [u8; PAGE_BYTES as usize] = [0; _];
+        let pages = touched_parts(part).into_iter().flat_map(|it| it.step_by(ZEROS.len()));
+        let bytes = &*self.block_mut(block);
+        pages
+            .map(|at| (at, &bytes[(at - block.0.start) as usize..][..ZEROS.len()]))
+            .filter(|(_, page)| **page != ZEROS)
+            .fold(0, |all, (at, page)| all ^ xxhash_rust::xxh3::xxh3_64_with_seed(page, at))
     }
 
     /// Copies `len` bytes from `offset` in a block to `address`.

@@ -49,6 +49,10 @@ impl Family {
 }
 
 impl Snapshot {
+    pub fn bytes(&self) -> u64 {
+        self.pages.len()
+    }
+
     /// Those that must be reserved for it. Fixed addresses are never among the gaps anyway.
     pub fn addresses(&self) -> impl Iterator<Item = Range<u64>> {
         let all = self.regions.iter().map(|(range, ..)| range.clone());
@@ -149,8 +153,18 @@ impl Space {
 
     /// How much room a snapshot of the process in place needs.
     pub fn snapshot_bytes(&self) -> u64 {
-        let stack = self.home_stack();
-        stack.end - stack.start + self.layout.mapped_bytes(0..u64::MAX, |access| access.charged)
+        self.family_bytes(self.layout.families.current)
+    }
+
+    /// What the process that a family has in place is charged for.
+    pub fn family_bytes(&self, family: Family) -> u64 {
+        let regions = self.layout.regions.within(0..u64::MAX);
+        let charged =
+            regions.filter(|(_, it)| it.charged && it.family == family).map(|(range, _)| range);
+        charged
+            .chain((family == Family::HOME).then(|| self.stack()))
+            .map(|it| it.end - it.start)
+            .sum()
     }
 
     /// Copies the process in place to the free `room`.

@@ -360,6 +360,18 @@ impl Space {
         Ok(Block(free))
     }
 
+    /// Keeps as much of the start of `wanted` as is free from being used, at no charge.
+    pub fn keep_free(&mut self, wanted: Range<u64>) -> Option<Range<u64>> {
+        let gap = self.layout.gaps.around(wanted.start).filter(|_| !wanted.is_empty())?;
+        let kept = wanted.start..wanted.end.min(gap.end);
+        self.layout.gaps.take(kept.clone());
+        Some(kept)
+    }
+
+    pub fn stop_keeping(&mut self, kept: Range<u64>) {
+        self.layout.gaps.give(kept);
+    }
+
     pub fn free_block(&mut self, block: Block) -> io::Result<()> {
         self.layout.used_bytes -= block.len();
         self.layout.gaps.give(block.0.clone());

@@ -85,6 +85,7 @@ struct Trailer<
     M = linux::Modes,
     Y = Box<linux::System>,
     E = linux::Evicted,
+    A = linux::Additions,
 > {
     state: S,
     layout: L,
@@ -113,6 +114,7 @@ struct Trailer<
     launches: linux::Launches,
     #[serde(default)]
     runs: linux::Runs,
+    additions: A,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -258,6 +260,7 @@ impl Thread {
             runs: trailer.runs,
             ..Self::assemble(program, io, space, state, extents)
         };
+        this.system.additions = trailer.additions;
         this.restore_tasks(trailer.tasks);
         Ok(this)
     }
@@ -333,6 +336,7 @@ impl Thread {
                 families: self.space.layout().save_families(),
                 fixed: self.space.layout().fixed.clone(),
                 evicted: &self.evicted,
+                additions: &self.system.additions,
             };
             let writer = Writer::new(charge_bytes, payloads.clone(), &trailer);
             io.attach(payloads).expect("they are its own");
@@ -504,9 +508,7 @@ impl Thread {
             Next::Exit(exit) => {
                 self.require(0, u64::MAX)?;
                 ready(self.io.try_mark_unpreempted(fx))?;
-                if let Some(frames) = exit.reason.as_ref().and_then(|_| self.backtrace()) {
-                    self.notice("backtrace", || format!("backtrace:{frames}"));
-                }
+                self.explain_death(&exit);
                 self.explain_refused_file();
                 self.explain_undelivered_link();
                 if exit.status != 0 {

@@ -241,7 +241,7 @@ static void breakout(void) {
     long worker = raw(SYS_getpid, 0, 0, 0, 0), timer;
     printf("%ld", worker);
     long refused[][5] = {
-        {SYS_openat, AT_FDCWD, (long)"/etc/passwd"}, {SYS_socket, 2, 1}, {SYS_fork}, {SYS_execve, (long)"/bin/true"},
+        {SYS_openat, AT_FDCWD, (long)"/etc/hosts"}, {SYS_socket, 2, 1}, {SYS_fork}, {SYS_execve, (long)"/bin/true"},
         {SYS_ptrace}, {SYS_kill, 1, 0}, {SYS_tgkill, 1, 1, 0}, {SYS_tgkill, worker, worker, SIGCONT},
         {SYS_timer_create, CLOCK_MONOTONIC, (long)&wake, (long)&timer}, {SYS_prctl, 1, 0}, {SYS_fcntl, 0, F_SETSIG, SIGCONT},
         {SYS_mmap, 0, PAGE, WRITABLE, MAP_SHARED | MAP_ANONYMOUS}, {SYS_process_vm_readv, 1}, {SYS_io_uring_setup, 1},

@@ -3,6 +3,7 @@
 //! Invariant: at most one address space of a [family](crate::space::Family) has no snapshot, and a process
 //! runs, takes a signal or ends only while its own has none.
 
+use super::processes::{Life, Member};
 use super::shared_mappings::SharedMapping;
 use crate::space::{Family, Snapshot};
 use crate::thread::{Outcome, Stop, Thread, faults::killed};
@@ -20,7 +21,7 @@ pub struct AddressSpaces {
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct AddressSpace {
-    id: u64,
+    pub(super) id: u64,
     pub(super) family: Family,
     /// While it runs, this is in [`super::Process`].
     heap: Range<u64>,
@@ -77,6 +78,7 @@ impl Thread {
         let AddressSpaces { running: parent, made, .. } = &mut self.system.address_spaces;
         parent.snapshot = Some(self.space.copy_out(room)?);
         *made += 1;
+        self.system.additions.copies.inherit(parent.id, *made);
         let child = AddressSpace {
             id: *made,
             family: parent.family,
@@ -131,6 +133,16 @@ impl Thread {
         Ok(room)
     }
 
+    /// The private memory that a process is charged for.
+    pub(super) fn bytes_of(&self, process: &Member) -> u64 {
+        let mut all = self.system.address_spaces.all();
+        match all.find(|it| it.id == process.address_space && process.life != Life::Ended) {
+            Some(AddressSpace { snapshot: Some(snapshot), .. }) => snapshot.bytes(),
+            Some(own) => self.space.family_bytes(own.family),
+            None => 0,
+        }
+    }
+
     pub(super) fn is_memory_in_place(&self) -> bool {
         self.system.address_spaces.running.snapshot.is_none() && !self.is_evicted()
     }
@@ -153,6 +165,7 @@ impl Thread {
             return Ok(Vec::new());
         }
         self.space.vacate()?;
+        self.forget_copies(&(0..u64::MAX));
         if self.system.address_spaces.relatives().next().is_none() {
             self.space.unmap(0..u64::MAX)?;
             self.space.reserve(Default::default());

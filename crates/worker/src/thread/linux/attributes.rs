@@ -6,12 +6,24 @@ use super::objects::Object;
 use super::tree::{self, Node};
 use super::{USER_ID, fail, machine::keep_user};
 use crate::thread::{Outcome, Thread};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use tidewater_model::{Behaviour, image::Attributes};
+use tidewater_protocol::thread_io::Effects;
 
 const DEVICE: u64 = 1;
 const BLOCK_BYTES: u64 = 4096;
 
+/// The numbers of the folders and links that the thread has made, which they keep when they are renamed.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Inodes {
+    pub by_node: BTreeMap<Node, u64>,
+    made: u64,
+}
+
 struct Status {
+    /// The major and the minor number, if it is a device.
+    device: [u64; 2],
     inode: u64,
     mode: u64,
     links: u64,
@@ -20,18 +32,25 @@ struct Status {
 }
 
 impl Thread {
-    pub(super) fn stat(&mut self, path: PathArg, into: u64, flags: i32) -> Outcome {
+    pub(super) fn stat(
+        &mut self,
+        path: PathArg,
+        into: u64,
+        flags: i32,
+        fx: &mut Effects,
+    ) -> Outcome {
         let node = self.lookup(path, flags & !libc::AT_NO_AUTOMOUNT)?;
-        self.put_stat(&node, into)
+        self.put_stat(&node, into, fx)
     }
 
-    pub(super) fn fstat(&mut self, descriptor: u64, into: u64) -> Outcome {
+    pub(super) fn fstat(&mut self, descriptor: u64, into: u64, fx: &mut Effects) -> Outcome {
         let node = self.open_file(descriptor)?.node.clone();
-        self.put_stat(&node, into)
+        self.put_stat(&node, into, fx)
     }
 
-    fn put_stat(&mut self, node: &Node, into: u64) -> Outcome {
-        let Status { inode, mode, links, len, times } = self.status(node);
+    fn put_stat(&mut self, node: &Node, into: u64, fx: &mut Effects) -> Outcome {
+        self.date_stores(node, fx)?;
+        let Status { device: [major, minor], inode, mode, links, len, times } = self.status(node);
         let mut stat = [0; size_of::<libc::stat>() / 8];
         let head = [
             DEVICE,
@@ -39,7 +58,7 @@ impl Thread {
             links,
             mode | USER_ID << 32,
             USER_ID,
-            0,
+            major << 8 | minor,
             len,
             BLOCK_BYTES,
             len.div_ceil(512),
@@ -50,14 +69,28 @@ impl Thread {
         Ok(0)
     }
 
-    pub(super) fn statx(&mut self, path: PathArg, flags: i32, mask: u32, into: u64) -> Outcome {
+    pub(super) fn statx(
+        &mut self,
+        path: PathArg,
+        flags: i32,
+        mask: u32,
+        into: u64,
+        fx: &mut Effects,
+    ) -> Outcome {
         if mask & libc::STATX__RESERVED as u32 != 0 {
             return fail(libc::EINVAL);
         }
         let node =
             self.lookup(path, flags & !(libc::AT_NO_AUTOMOUNT | libc::AT_STATX_SYNC_TYPE))?;
-        let Status { inode, mode, links, len, times: [accessed, modified, changed] } =
-            self.status(&node);
+        self.date_stores(&node, fx)?;
+        let Status {
+            device: [major, minor],
+            inode,
+            mode,
+            links,
+            len,
+            times: [accessed, modified, changed],
+        } = self.status(&node);
         let mut statx = [0; size_of::<libc::statx>() / 8];
         let known = [
             [u64::from(libc::STATX_BASIC_STATS) | BLOCK_BYTES << 32, 0],
@@ -68,7 +101,7 @@ impl Thread {
             [0, 0],
             changed,
             modified,
-            [0, DEVICE << 32],
+            [major | minor << 32, DEVICE << 32],
         ];
         statx[..2 * known.len()].copy_from_slice(known.as_flattened());
         self.space.put_words(into, &statx)?;
@@ -77,7 +110,7 @@ impl Thread {
 
     fn status(&self, node: &Node) -> Status {
         let node = if self.is_piped_input(node) { &Node::Stdin } else { node };
-        let (inode, mut mode) = identify(node);
+        let (inode, (_, mut mode)) = (self.inode_of(node), identify(node));
         if let Node::Object(id) = node {
             mode = mode & !libc::S_IFMT
                 | match self.system.objects.get(*id) {
@@ -91,12 +124,33 @@ impl Thread {
             Node::Written(_) if self.behaves_as(Behaviour::V2) => self.modes.names(node),
             _ => self.modes.names(node).max(1),
         };
+        let device = match node {
+            _ if !self.behaves_as(Behaviour::V3) => [0, 0],
+            Node::Null => [1, 3],
+            Node::Zero => [1, 5],
+            Node::Random => [1, 9],
+            _ => [0, 0],
+        };
         Status {
+            device,
             inode,
             mode,
             links: links.into(),
             len: self.node_len(node),
             times: self.times_of(node),
+        }
+    }
+
+    pub(super) fn inode_of(&self, node: &Node) -> u64 {
+        self.system.additions.inodes.by_node.get(node).copied().unwrap_or_else(|| identify(node).0)
+    }
+
+    /// The node is new.
+    pub(super) fn give_inode(&mut self, node: &Node) {
+        if matches!(node, Node::Folder(_) | Node::Link { .. }) && self.behaves_as(Behaviour::V3) {
+            let inodes = &mut self.system.additions.inodes;
+            inodes.made += 1;
+            inodes.by_node.insert(node.clone(), 1 << 49 | inodes.made);
         }
     }
 
@@ -138,7 +192,7 @@ impl Thread {
         }
     }
 
-    fn permissions(&self, node: &Node) -> Option<u32> {
+    pub(super) fn permissions(&self, node: &Node) -> Option<u32> {
         self.modes.shown(node).or_else(|| Some(self.attributes(node)?.mode))
     }
 

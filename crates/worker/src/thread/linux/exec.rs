@@ -14,6 +14,7 @@
 
 use super::address_spaces::Rooms;
 use super::folders::PathArg;
+use super::proc_files::Command;
 use super::shared_mappings::SharedMapping;
 use super::{fail, tree::Node};
 use crate::cpu::Registers;
@@ -22,7 +23,7 @@ use crate::space::{Access, FixedRange};
 use crate::thread::{Next, Outcome, Stop, Thread, start::Start};
 use std::io;
 use tidewater_model::image::{MOST_NESTED_SCRIPTS, SHEBANG_BYTES, shebang};
-use tidewater_model::{Exit, PAGE_BYTES};
+use tidewater_model::{Behaviour, Exit, PAGE_BYTES};
 use tidewater_protocol::thread_io::Effects;
 
 /// For all arguments and variables, with their pointers. It is what glibc works out from the stack's limit.
@@ -147,6 +148,12 @@ impl Thread {
         }
         self.free_unmapped_files(unmapped, fx)?;
         self.reset_process(fx)?;
+        if self.behaves_as(Behaviour::V3) {
+            self.system
+                .additions
+                .commands
+                .insert(self.system.processes.running.number, Command::new(path, &start.args));
+        }
         let stack_end = self.stack().end;
         let (space, process) = (&mut self.space, &mut self.state.process);
         let stack_pointer =
@@ -311,6 +318,7 @@ impl Thread {
 
     fn reset_process(&mut self, fx: &mut Effects) -> Outcome<()> {
         self.reset_fibres();
+        self.release_abandoned_files(fx)?;
         self.delete_timers(false);
         self.system.processes.running.has_executed = true;
         let process = &mut self.state.process;

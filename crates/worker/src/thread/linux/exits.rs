@@ -1,21 +1,37 @@
 //! How processes end, and how their parents learn of it.
 //!
-//! A thread ends with its first process. But if that succeeds, the others first run for as long as any can
-//! without waiting, so that `tee >(gzip > file)` finishes its file.
+//! A thread ends with its first process. But the others first run for as long as any can without waiting, so
+//! that `tee >(gzip > file)` finishes its file. After a [`Failure`], that time is bounded.
 
 use super::fibres::{Awaited, Leaving};
 use super::processes::{Life, Member, OVERHEAD_BYTES};
 use super::signals::Info;
 use super::waiting::{RESTART, Timeout};
-use super::{fail, timers::timeval};
+use super::{
+    fail,
+    timers::{SECOND_NS, timeval},
+};
 use crate::thread::{Next, Outcome, Stop, Thread, ready};
-use tidewater_model::Exit;
+use serde::{Deserialize, Serialize};
+use tidewater_model::{Behaviour, Exit};
 use tidewater_protocol::thread_io::Effects;
 
 /// The status, as `wait` gives it, of a process that has been continued.
 pub(super) const CONTINUED: i32 = 0xffff;
 const SUCCESS: Exit = Exit { status: 0, reason: None };
 const EVERY_KIND: i32 = libc::__WALL | libc::__WCLONE | libc::__WNOTHREAD;
+/// After a failure, the other processes may run for this long, and for at least so many turns each.
+const GRACE_NS: u64 = 3 * SECOND_NS;
+const GRACE_TURNS: usize = 4;
+
+/// The first process has failed while others lived.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Failure {
+    exit: Exit,
+    /// It counts as a timer, so that a process which only computes loses its turn.
+    pub until_ns: Option<u64>,
+    turns_left: usize,
+}
 
 /// Which children a call waits for.
 #[derive(Clone, Copy)]
@@ -36,26 +52,63 @@ impl Thread {
             return Next::Exit(exit);
         }
         let processes = &self.system.processes;
-        let is_outlived = || processes.others.values().any(|it| it.life != Life::Ended);
-        match exit {
-            _ if !self.is_memory_in_place() => Next::Exit(exit),
-            _ if processes.running.number == 0 && (exit != SUCCESS || !is_outlived()) => {
-                Next::Exit(exit)
+        let is_first = processes.running.number == 0;
+        let others_go_on = processes.others.values().any(|it| it.life != Life::Ended)
+            && (exit == SUCCESS || self.behaves_as(Behaviour::V3));
+        let status = match exit {
+            _ if !self.is_memory_in_place() || is_first && !others_go_on => {
+                return Next::Exit(exit);
             }
-            Exit { status, reason: None } => Next::EndProcess(i32::from(status) << 8),
-            Exit { status: status @ 129.., .. } => Next::EndProcess(i32::from(status) - 128),
+            Exit { status, reason: None } => i32::from(status) << 8,
+            Exit { status: status @ 129.., .. } => i32::from(status) - 128,
             // The runtime has found that the thread cannot go on.
-            _ => Next::Exit(exit),
+            _ => return Next::Exit(exit),
+        };
+        if is_first && exit != SUCCESS {
+            let turns_left = GRACE_TURNS * self.state.process.fibres.others.len();
+            self.system.additions.failure = Some(Failure { exit, until_ns: None, turns_left });
         }
+        Next::EndProcess(status)
+    }
+
+    /// Gives the running process's backtrace, unless the one that died is gone.
+    pub(in crate::thread) fn explain_death(&mut self, exit: &Exit) {
+        if exit.reason.is_some()
+            && self.system.additions.failure.as_ref().is_none_or(|it| it.until_ns.is_none())
+            && let Some(frames) = self.backtrace()
+        {
+            self.notice("backtrace", || format!("backtrace:{frames}"));
+        }
+    }
+
+    fn begin_grace(&mut self, fx: &mut Effects) -> Outcome<()> {
+        if let Some(Failure { exit, until_ns: None, turns_left }) = &self.system.additions.failure {
+            let (exit, turns_left) = (exit.clone(), *turns_left);
+            let until_ns = Some(self.now_ns(fx)? + GRACE_NS);
+            self.explain_death(&exit);
+            self.system.additions.failure = Some(Failure { exit, until_ns, turns_left });
+            self.note_next_expiry();
+        }
+        Ok(())
+    }
+
+    /// A turn has ended. Says whether it was the last that a failure allows.
+    pub(super) fn use_up_grace(&mut self, now_ns: u64) -> bool {
+        let Some(failure) = &mut self.system.additions.failure else { return false };
+        failure.turns_left = failure.turns_left.saturating_sub(1);
+        failure.turns_left == 0 && failure.until_ns.is_some_and(|ns| ns <= now_ns)
     }
 
     /// `status` is as `wait` gives it.
     pub(in crate::thread) fn end_process(&mut self, status: i32, fx: &mut Effects) -> Outcome<()> {
         self.require(0, u64::MAX)?;
+        self.begin_grace(fx)?;
         let number = self.system.processes.running.number;
         self.end_other_fibres()?;
         self.end_fibre()?;
+        self.release_abandoned_files(fx)?;
         self.delete_timers(true);
+        self.system.additions.commands.remove(&number);
         let unmapped = self.release_memory()?;
         self.free_unmapped_files(unmapped, fx)?;
         self.close_range(0, u32::MAX, 0, fx)?;
@@ -83,16 +136,17 @@ impl Thread {
         Ok(())
     }
 
-    /// The first process has succeeded, and no other can run.
+    /// The first process has ended, and no other can or may run.
     pub(super) fn end_leftovers(&mut self) {
+        let failure = self.system.additions.failure.as_ref().map(|it| it.exit.clone());
         if self.system.processes.all().any(|it| it.life != Life::Ended) {
+            let doing = if failure.is_some() { "running or waiting" } else { "waiting" };
             self.notice("leftovers", || {
-                "its first process has exited, so others that were still waiting were ended; a script \
-                 keeps them with `wait`"
-                    .into()
+format!("its first process has exited, so others that were still {doing} were ended; a script \
+                     keeps them with `wait`")
             });
         }
-        self.state.next = Next::Exit(SUCCESS);
+        self.state.next = Next::Exit(failure.unwrap_or(SUCCESS));
     }
 
     /// The process has ended, stopped or been continued.

@@ -397,7 +397,10 @@ impl Thread {
                 return Err(Stop::Blocked);
             }
         };
-        if has_timers {
+        if self.use_up_grace(now_ns) {
+            self.end_leftovers();
+            return Ok(());
+        } else if has_timers {
             self.expire_timers(now_ns);
         }
         let (fibres, registers) = (&mut self.state.process.fibres, &mut self.state.registers);

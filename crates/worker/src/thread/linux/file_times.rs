@@ -49,10 +49,16 @@ impl Thread {
         use Sysno::{
             copy_file_range, lseek, pread64, pwrite64, read, readv, sendfile, splice, write, writev,
         };
-        if self.system.file_times.untimed.is_empty()
-            || matches!(call, read | readv | pread64 | write | writev | pwrite64 | lseek)
+        if matches!(call, read | readv | pread64 | write | writev | pwrite64 | lseek)
             || matches!(call, copy_file_range | sendfile | splice)
         {
+            return Ok(());
+        }
+        self.time_changes(fx)
+    }
+
+    pub(super) fn time_changes(&mut self, fx: &mut Effects) -> Outcome<()> {
+        if self.system.file_times.untimed.is_empty() {
             return Ok(());
         }
         let (now, times) = (super::timers::timespec(self.now_ns(fx)?), &mut self.system.file_times);
@@ -107,6 +113,7 @@ impl Thread {
         let is_descriptor = path.1 == 0 && path.0 as i32 != libc::AT_FDCWD;
         let node =
             self.lookup(path, flags | if is_descriptor { libc::AT_EMPTY_PATH } else { 0 })?;
+        self.date_stores(&node, fx)?;
         let (now, mut times) = (super::timers::timespec(self.now_ns(fx)?), self.times_of(&node));
         for (time, wanted) in times.iter_mut().zip(wanted.into_iter().chain([NOW])) {
             match wanted[1] as i64 {

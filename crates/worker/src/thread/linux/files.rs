@@ -2,6 +2,8 @@
 
 use super::fail;
 use super::locks::Owner;
+use super::processes::Member;
+use super::socket_pairs::Socket;
 use super::tree::{self, Node};
 use crate::thread::{Outcome, Stop, Thread};
 use serde::{Deserialize, Serialize};
@@ -23,6 +25,9 @@ pub struct Descriptors {
     open: BTreeMap<u64, OpenFile>,
     /// The numbers that have `FD_CLOEXEC`.
     close_on_exec: BTreeSet<u32>,
+    /// These stand in for `numbers` during a try at a call that [has waited](super::held_files).
+    #[serde(skip)]
+    pub held: Option<BTreeMap<u32, u64>>,
 }
 
 /// What a process has of its own in [`Descriptors`].
@@ -94,7 +99,13 @@ impl Descriptors {
     }
 
     pub(in crate::thread) fn key(&self, descriptor: u64) -> Outcome {
-        self.numbers.get(&(descriptor as u32)).copied().ok_or(Stop::Errno(libc::EBADF))
+        let numbers = self.held.as_ref().unwrap_or(&self.numbers);
+        numbers.get(&(descriptor as u32)).copied().ok_or(Stop::Errno(libc::EBADF))
+    }
+
+    /// Whether it has been closed while the call in hand waited.
+    pub fn is_closed(&self, descriptor: u64) -> bool {
+        self.key(descriptor).ok() != self.numbers.get(&(descriptor as u32)).copied()
     }
 
     pub(in crate::thread) fn get(&self, descriptor: u64) -> Outcome<&OpenFile> {
@@ -131,6 +142,16 @@ impl Thread {
             .ok_or(Stop::Errno(libc::EMFILE))
     }
 
+    /// The key that each of its numbers leads to.
+    pub(super) fn descriptors_of<'a>(&'a self, process: &'a Member) -> &'a BTreeMap<u32, u64> {
+        let is_running = process.number == self.system.processes.running.number;
+        if is_running {
+            &self.state.process.descriptors.numbers
+        } else {
+            &process.context.descriptors.0
+        }
+    }
+
     fn descriptor_limit(&self) -> u32 {
         self.limits(libc::RLIMIT_NOFILE)[0] as u32
     }
@@ -153,17 +174,25 @@ impl Thread {
         let key = descriptors.key(descriptor)?;
         descriptors.numbers.remove(&(descriptor as u32));
         descriptors.set_close_on_exec(descriptor as u32, false);
-        let others = processes.others.values().map(|it| &it.context.descriptors.0);
-        let is_last =
-            !others.chain([&descriptors.numbers]).flatten().any(|(_, other)| *other == key);
-        let file = descriptors.open[&key].clone();
-        self.release_locks(&file.node, Owner::Process(processes.running.number));
-        if !is_last {
-            return Ok(0);
+        let node = descriptors.open[&key].node.clone();
+        self.release_locks(&node, Owner::Process(processes.running.number));
+        self.close_if_unused(key, fx).and(Ok(0))
+    }
+
+    pub(super) fn close_if_unused(&mut self, key: u64, fx: &mut Effects) -> Outcome<()> {
+        let descriptors = &mut self.state.process.descriptors;
+        let others = self.system.processes.others.values().map(|it| &it.context.descriptors.0);
+        let users = [&descriptors.numbers]
+            .into_iter()
+            .chain(others)
+            .chain(self.system.additions.held_files.all());
+        if users.flatten().any(|(_, other)| *other == key) {
+            return Ok(());
         }
-        self.state.process.descriptors.open.remove(&key);
+        let file = descriptors.open.remove(&key).expect("it was in use until now");
         self.release_locks(&file.node, Owner::OpenFile(key));
         self.stop_watching(key);
+        self.system.additions.listings.end(key);
         if let (&Node::Written(file), Some(chunks)) = (&file.node, &mut self.system.chunks) {
             chunks.cache.close(file);
         }
@@ -172,9 +201,9 @@ impl Thread {
         }
         if let (Node::Object(id), 0) = (&file.node, file.flags & libc::O_PATH) {
             self.close_end(*id, file.flags, fx)?;
-            self.shut_socket(*id, libc::SHUT_RDWR, fx)?;
+            self.close_socket(*id, fx)?;
         }
-        self.free_if_unreachable(&file.node, fx).and(Ok(0))
+        self.free_if_unreachable(&file.node, fx)
     }
 
     pub(super) fn close_range(
@@ -318,6 +347,13 @@ impl Thread {
             libc::FIONREAD => {
                 let unread_bytes = match self.pipe_of(descriptor) {
                     Ok(id) => self.pipe(id).unread_bytes(),
+                    Err(_)
+                        if let Ok((_, Socket { incoming: Some(id), .. })) =
+                            self.socket_of(descriptor)
+                            && self.behaves_as(Behaviour::V3) =>
+                    {
+                        self.pipe(id).unread_bytes()
+                    }
                     Err(_) => self.node_len(&node).saturating_sub(position),
                 };
                 self.space

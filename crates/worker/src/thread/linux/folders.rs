@@ -1,9 +1,10 @@
 //! The calls that take a path.
 
+use super::fail;
 use super::tree::{self, JOB_FOLDER, Node, PROGRAM_PATH, SCRATCH_FOLDER, SHARED_MEMORY_FOLDER};
-use super::{attributes::identify, fail};
 use crate::thread::{Outcome, Stop, Thread, ready};
 use tidewater_model::Behaviour;
+use tidewater_model::api::OutputFile;
 use tidewater_protocol::thread_io::Effects;
 use tidewater_protocol::wire::control::Stream;
 
@@ -65,6 +66,7 @@ impl Thread {
             // What has been read from a pipe is gone, however the pipe is reached.
             return self.duplicate(descriptor, 0, has(libc::O_CLOEXEC));
         }
+        let truncates = has(libc::O_TRUNC) && (writes || self.behaves_as(Behaviour::V3));
         let node = match self.follow(&path) {
             Ok(_) if has(libc::O_CREAT | libc::O_EXCL) => return fail(libc::EEXIST),
             Ok(Node::Link { .. }) if !has(libc::O_PATH) && !has(libc::O_DIRECTORY) => {
@@ -74,7 +76,7 @@ impl Thread {
             Ok(folder @ Node::Folder(_)) => folder,
             Ok(_) if has(libc::O_DIRECTORY) => return fail(libc::ENOTDIR),
             // The thread's own file then hides the input, as when a case's folder has old results.
-            Ok(Node::Input(_)) if writes && has(libc::O_TRUNC) => {
+            Ok(input @ Node::Input(_)) if truncates => {
                 self.check_can_make(&path, fx)?;
                 if self.io.ranks() > 1 {
                     let text =
@@ -82,7 +84,7 @@ impl Thread {
                     self.notice("replace", text);
                 }
                 self.state.process.tree.hide_input(&path, &self.program.files.inputs);
-                self.create(path.clone(), mode)?
+                self.create_in_place_of(&input, &path, mode)?
             }
             // Fortran tries to update every file that it opens, and then settles for reading it.
             Ok(Node::Input(_)) if has(libc::O_RDWR) && !has(libc::O_APPEND) => {
@@ -92,7 +94,7 @@ impl Thread {
             Ok(Node::Input(_)) if writes => {
                 return self.unsupported(CHANGING_AN_INPUT, libc::EACCES);
             }
-            Ok(Node::Written(file)) if writes && has(libc::O_TRUNC) => {
+            Ok(Node::Written(file)) if truncates => {
                 self.set_len(file, 0, fx)?;
                 Node::Written(file)
             }
@@ -138,6 +140,19 @@ impl Thread {
         let node = Node::Written(self.state.process.tree.create_nameless());
         self.set_first_mode(node.clone(), mode);
         self.add_name(path, node.clone()).and(Ok(node))
+    }
+
+    /// To the program it is the same file, so it keeps its mode and its place in a listing.
+    fn create_in_place_of(&mut self, input: &Node, path: &str, mode: u64) -> Outcome<Node> {
+        if !self.behaves_as(Behaviour::V3) {
+            return self.create(path.into(), mode);
+        }
+        let node = self.create(path.into(), OutputFile::USUAL_MODE.into())?;
+        if let Some(kept) = self.permissions(input) {
+            self.change_mode(node.clone(), kept.into())?;
+        }
+        self.stop_hiding_from_listings(path);
+        Ok(node)
     }
 
     fn open_nameless(&mut self, flags: i32, mode: u64) -> Outcome {
@@ -216,10 +231,11 @@ impl Thread {
             return fail(libc::EINVAL);
         }
         let path = self.resolve(path, false)?;
-        let target = match self.find(&path)? {
+        let target = match self.find(&path) {
             _ if path == PROGRAM_PATH => self.executable.clone().unwrap_or(path),
-            Node::Link { target, .. } => target.into(),
-            _ => return fail(libc::EINVAL),
+            _ if let Some(target) = self.read_proc_link(&path) => target,
+            Ok(Node::Link { target, .. }) => target.into(),
+            found => return found.and(fail(libc::EINVAL)),
         };
         let len = capacity.min(target.len() as u64);
         self.space.put(into, &target.as_bytes()[..len as usize])?;
@@ -230,6 +246,8 @@ impl Thread {
         let path = self.new_name(path, fx)?;
         self.note_changed_name(&path);
         self.state.process.tree.made.insert(path.clone(), Node::Folder(path.clone()));
+        self.give_inode(&Node::Folder(path.clone()));
+        self.hide_from_listings(&path);
         self.set_first_mode(Node::Folder(path), mode);
         Ok(0)
     }
@@ -237,13 +255,16 @@ impl Thread {
     pub(super) fn unlink(&mut self, path: PathArg, flags: i32, fx: &mut Effects) -> Outcome {
         self.check_flags(flags, libc::AT_REMOVEDIR)?;
         let is_dot = self.read_path(path.1)?.trim_end_matches('/').rsplit('/').next() == Some(".");
-        let (path, tree) = (self.resolve(path, false)?, flags & libc::AT_REMOVEDIR != 0);
+        let (path, tree) = (self.name_to_remove(path)?, flags & libc::AT_REMOVEDIR != 0);
         let is_own = self.state.process.tree.made.contains_key(&path);
         match (self.find(&path)?, tree) {
             (Node::Folder(_), false) => fail(libc::EISDIR),
             (Node::Folder(_), true) if is_dot => fail(libc::EINVAL),
             (Node::Folder(_), true) if !self.list(&path).is_empty() => fail(libc::ENOTEMPTY),
-            (Node::Folder(_), true) | (_, false) if is_own => self.forget_name(&path, fx),
+            (Node::Folder(_), true) | (_, false) if is_own => {
+                self.stop_hiding_from_listings(&path);
+                self.forget_name(&path, fx)
+            }
             (Node::Written(_) | Node::Input(_) | Node::Link { .. } | Node::Object(_), true) => {
                 fail(libc::ENOTDIR)
             }
@@ -252,6 +273,9 @@ impl Thread {
                 if self.is_writable(&path) && self.behaves_as(Behaviour::V2) =>
             {
                 self.state.process.tree.hide_input(&path, &self.program.files.inputs);
+                if self.behaves_as(Behaviour::V3) {
+                    self.note_changed_name(&path);
+                }
                 Ok(0)
             }
             _ if self.is_writable(&path) => self.unsupported("removing an input", libc::EACCES),
@@ -261,7 +285,7 @@ impl Thread {
 
     pub(super) fn rename(&mut self, from: PathArg, to: PathArg, fx: &mut Effects) -> Outcome {
         let must_be_folder = self.read_path(to.1)?.ends_with('/');
-        let (from, to) = (self.resolve(from, false)?, self.resolve(to, false)?);
+        let (from, to) = (self.name_to_move(from)?, self.name_to_move(to)?);
         let is_folder = matches!(self.find(&from)?, Node::Folder(_));
         if !self.state.process.tree.made.contains_key(&from) {
             return self.unsupported("renaming an input", libc::EACCES);
@@ -285,6 +309,10 @@ impl Thread {
         let tree = &self.state.process.tree;
         if tree.longest_below(&from) + to.len() >= LONGEST_PATH_BYTES {
             return fail(libc::ENAMETOOLONG);
+        }
+        self.stop_hiding_from_listings(&from);
+        if self.find(&to).is_err() {
+            self.hide_from_listings(&to);
         }
         self.forget_name(&to, fx)?;
         self.state.process.tree.hide_input(&to, &self.program.files.inputs);
@@ -324,52 +352,12 @@ impl Thread {
         Ok(0)
     }
 
-    /// The position is a hash of the last name given, so that removing entries while listing them
-    /// skips none. They are listed in the order of those hashes.
-    pub(super) fn getdents(&mut self, descriptor: u64, into: u64, capacity: u64) -> Outcome {
-        const NAME_AT: usize = 19;
-        let file = self.open_file(descriptor)?;
-        let (Node::Folder(folder), mut position) = (file.node.clone(), file.position) else {
-            return fail(libc::ENOTDIR);
-        };
-        let names = [".".into(), "..".into()].into_iter().chain(self.list(&folder));
-        let place = |name: &String| (xxhash_rust::xxh3::xxh3_64(name.as_bytes()) >> 1).max(1);
-        let mut left: Vec<_> =
-            names.map(|name| (place(&name), name)).filter(|entry| entry.0 > position).collect();
-        left.sort_unstable();
-        let mut entries = Vec::new();
-        for (place, name) in &left {
-            let len = (NAME_AT + name.len() + 1).next_multiple_of(8);
-            let end = entries.len() + len;
-            if end as u64 > capacity {
-                break;
-            }
-            let node = self.find(&tree::join(&folder, name)).unwrap_or(Node::Folder(name.clone()));
-            let (inode, mode) = identify(&node);
-            entries.extend([inode.to_le_bytes(), place.to_le_bytes()].as_flattened());
-            entries.extend(
-                (len as u16)
-                    .to_le_bytes()
-                    .into_iter()
-                    .chain([(mode >> 12) as u8])
-                    .chain(name.bytes()),
-            );
-            entries.resize(end, 0);
-            position = *place;
-        }
-        if entries.is_empty() && !left.is_empty() {
-            return fail(libc::EINVAL);
-        }
-        self.space.put(into, &entries)?;
-        self.open_file(descriptor)?.position = position;
-        Ok(entries.len() as u64)
-    }
-
     pub(super) fn move_name(&mut self, from: &str, to: &str) {
         self.state.process.tree.rename(from, to);
         self.state.process.descriptors.follow_rename(from, to);
         self.system.processes.follow_rename(from, to);
         self.modes.follow_rename(from, to);
+        tree::rename_keys(&mut self.system.additions.inodes.by_node, from, to);
         tree::rename_keys(&mut self.system.file_times.by_node, from, to);
     }
 
@@ -418,11 +406,12 @@ impl Thread {
         }
     }
 
-    fn list(&self, folder: &str) -> std::collections::BTreeSet<String> {
+    pub(super) fn list(&self, folder: &str) -> std::collections::BTreeSet<String> {
         if self.is_descriptor_folder(folder) {
             return self.state.process.descriptors.numbers().map(|it| it.to_string()).collect();
         }
-        self.state.process.tree.list(folder, &self.program.files.inputs)
+        self.list_proc_folder(folder)
+            .unwrap_or_else(|| self.state.process.tree.list(folder, &self.program.files.inputs))
     }
 
     /// `flags` may have `AT_EMPTY_PATH` and `AT_SYMLINK_NOFOLLOW`.
@@ -448,7 +437,9 @@ impl Thread {
     }
 
     pub(super) fn follow(&mut self, path: &str) -> Outcome<Node> {
-        let Some(descriptor) = self.linked_descriptor(path) else { return self.find(path) };
+        let Some(descriptor) = self.linked_descriptor(path) else {
+            return self.node_behind(path).cloned().map_or_else(|| self.find(path), Ok);
+        };
         self.open_file(descriptor).map(|file| file.node.clone()).or(fail(libc::ENOENT))
     }
 
@@ -473,7 +464,8 @@ impl Thread {
             Some(node) => Ok(node),
             None if !self.behaves_as(Behaviour::V2) => fail(libc::ENOENT),
             None if SHARED_MEMORY_FOLDER.strip_suffix('/') == Some(path)
-                || self.is_descriptor_folder(path) =>
+                || self.is_descriptor_folder(path)
+                || self.list_proc_folder(path).is_some() =>
             {
                 Ok(Node::Folder(path.into()))
             }
@@ -500,6 +492,12 @@ impl Thread {
             &self.program.files.inputs,
         );
         let real = real.ok_or(Stop::Errno(libc::ELOOP))?;
+        if follows_last
+            && real.ends_with("/exe")
+            && let Some(executable) = self.read_proc_link(&real)
+        {
+            return Ok(executable);
+        }
         let executable = self.executable.as_ref().filter(|_| follows_last && real == PROGRAM_PATH);
         Ok(executable.cloned().unwrap_or(real))
     }
@@ -513,7 +511,12 @@ impl Thread {
         self.resolve_from(folder, &path, follows_last)
     }
 
-    fn resolve_from(&mut self, folder: u64, path: &str, follows_last: bool) -> Outcome<String> {
+    pub(super) fn resolve_from(
+        &mut self,
+        folder: u64,
+        path: &str,
+        follows_last: bool,
+    ) -> Outcome<String> {
         let start = if path.starts_with('/') || folder as i32 == libc::AT_FDCWD {
             self.state.process.tree.current_folder.clone()
         } else if let Node::Folder(folder) = &self.open_file(folder)?.node {

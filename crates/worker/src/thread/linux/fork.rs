@@ -56,6 +56,8 @@ impl Thread {
             let _ = self.space.put(parent_copy, &(id as u32).to_le_bytes());
         }
         let parent = &self.system.processes.running;
+        let commands = &mut self.system.additions.commands;
+        commands.extend(commands.get(&parent.number).cloned().map(|it| (number, it)));
         self.replace_process(Member {
             number,
             parent: Some(parent.number),

@@ -4,6 +4,7 @@ use super::folders::{LONGEST_PATH_BYTES, PathArg};
 use super::{fail, objects::Object, tree::Node};
 use crate::thread::{Outcome, Thread};
 use libc::{AT_EMPTY_PATH, AT_SYMLINK_FOLLOW, AT_SYMLINK_NOFOLLOW};
+use tidewater_model::Behaviour;
 use tidewater_protocol::thread_io::Effects;
 
 impl Thread {
@@ -17,7 +18,7 @@ impl Thread {
         self.check_flags(flags, AT_SYMLINK_FOLLOW | AT_EMPTY_PATH)?;
         let last = if flags & AT_SYMLINK_FOLLOW == 0 { AT_SYMLINK_NOFOLLOW } else { 0 };
         let node = self.lookup(from, flags & AT_EMPTY_PATH | last)?;
-        let path = self.new_name(to, fx)?;
+        let path = self.new_file_name(to, fx)?;
         match node {
             Node::Folder(_) => fail(libc::EPERM),
             Node::Link { target, .. } => {
@@ -31,7 +32,7 @@ impl Thread {
     }
 
     pub(super) fn symlink(&mut self, target: u64, path: PathArg, fx: &mut Effects) -> Outcome {
-        let (target, path) = (self.read_path(target)?.into(), self.new_name(path, fx)?);
+        let (target, path) = (self.read_path(target)?.into(), self.new_file_name(path, fx)?);
         self.add_name(path.clone(), Node::Link { path: path.into(), target })
     }
 
@@ -43,7 +44,7 @@ impl Thread {
             libc::S_IFSOCK => return self.unsupported("a socket", libc::EPERM),
             _ => return fail(libc::EINVAL),
         };
-        let path = self.new_name(path, fx)?;
+        let path = self.new_file_name(path, fx)?;
         let node = match is_fifo {
             true => Node::Object(self.system.objects.add(Object::Pipe(Default::default()))),
             false => Node::Written(self.state.process.tree.create_nameless()),
@@ -74,7 +75,7 @@ impl Thread {
     fn exchange_names(&mut self, one: PathArg, other: PathArg, fx: &mut Effects) -> Outcome {
         /// No path has two slashes together.
         const ASIDE: &str = "//";
-        let (one, other) = (self.resolve(one, false)?, self.resolve(other, false)?);
+        let (one, other) = (self.name_to_move(one)?, self.name_to_move(other)?);
         for (path, second) in [(&one, &other), (&other, &one)] {
             self.find(path)?;
             self.record_files_in(path, fx)?;
@@ -99,17 +100,55 @@ impl Thread {
 
     /// The absolute path, once it is known that something can be made there.
     pub(super) fn new_name(&mut self, path: PathArg, fx: &mut Effects) -> Outcome<String> {
-        let path = self.resolve(path, false)?;
+        let (path, _) = self.resolve_name(path)?;
         if self.find(&path).is_ok() {
             return fail(libc::EEXIST);
         }
         self.check_can_make(&path, fx).and(Ok(path))
     }
 
+    /// As [`Self::new_name`], for anything but a folder.
+    fn new_file_name(&mut self, path: PathArg, fx: &mut Effects) -> Outcome<String> {
+        match self.resolve_name(path)? {
+            (real, true) => self.find(&real).and(fail(libc::EEXIST)),
+            _ => self.new_name(path, fx),
+        }
+    }
+
+    /// For a call that acts on a name itself, and so follows no link there even if a slash comes after it.
+    /// Returns the absolute path, and whether one does.
+    fn resolve_name(&mut self, path: PathArg) -> Outcome<(String, bool)> {
+        let given = self.read_path(path.1)?;
+        let bare = Some(given.trim_end_matches('/'))
+            .filter(|it| !it.is_empty() && self.behaves_as(Behaviour::V3))
+            .unwrap_or(&given);
+        Ok((self.resolve_from(path.0, bare, false)?, bare != given))
+    }
+
+    pub(super) fn name_to_remove(&mut self, path: PathArg) -> Outcome<String> {
+        match self.resolve_name(path)? {
+            (real, true) if self.find(&real).is_ok_and(|it| !matches!(it, Node::Folder(_))) => {
+                fail(libc::ENOTDIR)
+            }
+            (real, _) => Ok(real),
+        }
+    }
+
+    /// Either side of a renaming.
+    pub(super) fn name_to_move(&mut self, path: PathArg) -> Outcome<String> {
+        let real = self.name_to_remove(path)?;
+        match self.read_path(path.1)?.trim_end_matches('/').rsplit('/').next() {
+            Some("." | "..") if self.behaves_as(Behaviour::V3) => fail(libc::EBUSY),
+            _ => Ok(real),
+        }
+    }
+
     pub(super) fn add_name(&mut self, path: String, node: Node) -> Outcome {
         self.io.note_changed_file();
         self.note_changed_name(&path);
         self.count_name(&node);
+        self.give_inode(&node);
+        self.hide_from_listings(&path);
         if let Node::Written(file) = node {
             self.contents(file).named = true;
         }

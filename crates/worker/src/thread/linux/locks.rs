@@ -140,6 +140,9 @@ impl Thread {
                 }
                 self.wait(Awaited::FileLock, Timeout::Never, RESTART, fx)?;
             }
+            (libc::F_SETLKW, None) if self.state.process.descriptors.is_closed(descriptor) => {
+                return fail(libc::EBADF);
+            }
             (_, None) => {
                 let mut locks = self.system.locks.clone();
                 set_lock(&mut locks, wanted);

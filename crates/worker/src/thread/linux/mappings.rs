@@ -3,6 +3,8 @@
 //! Each call first gets the memory and the addresses that it needs, which may block, and only then
 //! changes anything.
 
+use super::file_copies::FileCopy;
+use super::signals::Disposition;
 use super::{fail, tree::Node};
 use crate::space::Access;
 use crate::thread::{Outcome, Stop, Thread};
@@ -98,8 +100,7 @@ impl Thread {
                 }
                 Node::Written(file) if can_be_block => {
                     let part = page_range(offset, len)?;
-                    self.make_resident(file, part.end, fx)?;
-                    self.map_shared(Some(file), part, may_write, fx)?
+                    self.map_shared_file(file, part, may_write, access.charged, fx)?
                 }
                 _ => None,
             };
@@ -118,6 +119,11 @@ impl Thread {
             _ if self.is_pipe(&source) => return fail(libc::ENODEV),
             Node::Input(_) | Node::Written(_) if access.charged && is_shared => {
                 return self.unsupported(SHARED_AND_WRITABLE, libc::ENODEV);
+            }
+            Node::Written(file)
+                if is_shared && self.may_be_stored_to(file, offset..offset.saturating_add(len)) =>
+            {
+                return self.refuse_stale_copy();
             }
             _ if code.is_some() => {}
             // A loader maps over parts of what it is given, so that must be the thread's own.
@@ -159,8 +165,18 @@ impl Thread {
             self.read_node(&source, offset, range.start, len)?;
             self.space.protect(range.clone(), access)?;
         }
-        if let Node::Written(file) = source {
-            self.contents(file).was_mapped = true;
+        match source {
+            Node::Written(file) if is_shared && self.behaves_as(Behaviour::V3) => {
+                let (address_space, range) = (self.system.address_spaces.running.id, range.clone());
+                self.system.additions.copies.add(FileCopy {
+                    address_space,
+                    range,
+                    file,
+                    offset: offset.min(i64::MAX as u64),
+                });
+            }
+            Node::Written(file) => self.contents(file).was_mapped = true,
+            _ => {}
         }
         Ok(range.start)
     }
@@ -175,11 +191,23 @@ impl Thread {
         self.executable.is_some() && self.copy_of(node, 0..4) == object::elf::ELFMAG
     }
 
-    /// Whether `range` is in the static program, or begins the data that follow some shared code.
+    /// Whether `range` holds only what the static program never writes, or begins the data that follow some shared code.
     fn may_be_relocated_data(&self, range: &Range<u64>) -> bool {
         let (base, layout) = (self.space.image_base(), self.space.layout());
+        let (image, is_exact) = (&self.program.files.image, self.behaves_as(Behaviour::V3));
         if self.executable.is_none() {
-            return base <= range.start && range.end <= base + self.program.files.image.end;
+            let end = if is_exact { image.constant_end } else { image.end };
+            return base <= range.start
+                && range.end <= base + end
+                && (!is_exact || layout.mapped_bytes(range.clone(), |it| !it.is_plain()) == 0);
+        } else if is_exact
+            && matches!(
+                self.state.process.signals.disposition(libc::SIGSEGV),
+                Disposition::Handle(_)
+            )
+        {
+            // This is only a guess, and a program that handles faults could tell.
+            return false;
         }
         let before = layout.access(range.start.saturating_sub(1)..range.start);
         before.is_some_and(|it| it.window.is_some())
@@ -204,12 +232,14 @@ impl Thread {
         let freed_bytes = layout.mapped_bytes(range.clone(), |access| access.charged);
         self.afford(charged_bytes.saturating_sub(freed_bytes), fx)?;
         self.space.unmap(range.clone())?;
+        self.forget_copies(&range);
         Ok(range)
     }
 
     pub(super) fn munmap(&mut self, address: u64, len: u64, fx: &mut Effects) -> Outcome {
         self.unmap_shared(page_range(address, len)?, fx)?;
         self.space.unmap(page_range(address, len)?)?;
+        self.forget_copies(&page_range(address, len)?);
         self.settle(fx);
         Ok(0)
     }
@@ -274,8 +304,12 @@ impl Thread {
         }
         match self.shared_mapping(&range) {
             Some(mapping) if access.charged && !mapping.may_write => return fail(libc::EACCES),
-            Some(_) if access.protection & libc::PROT_EXEC == 0 => return Ok(0),
-            _ => {}
+            _ if access.protection & libc::PROT_EXEC != 0 => {}
+            Some(mapping) if access.charged && self.behaves_as(Behaviour::V3) => {
+                return self.allow_stores(mapping.clone());
+            }
+            Some(_) => return Ok(0),
+            None => {}
         }
         // A loader asks for this when a library has nested procedures.
         if self.executable.is_some()
@@ -312,7 +346,7 @@ impl Thread {
             libc::MADV_DONTNEED | libc::MADV_FREE => {
                 self.space.discard(range.clone())?;
                 if self.executable.is_none() {
-                    self.reload_data(range);
+                    self.reload_data(range)?;
                 }
             }
             // Generators of random numbers count on this to notice a fork, unless it is refused.
@@ -352,7 +386,17 @@ impl Thread {
     }
 
     /// Linux reads the program's initialised data from its file again after they are discarded.
-    fn reload_data(&mut self, range: Range<u64>) {
+    fn reload_data(&mut self, range: Range<u64>) -> Outcome<()> {
+        let end = range.end.min(self.space.image_base() + self.program.files.image.end);
+        let regions =
+            self.space.layout().own_regions(range.start.max(self.space.image_base())..end);
+        let protected = Vec::from_iter(
+            regions
+                .filter(|(_, it)| it.charged && !it.is_plain() && self.behaves_as(Behaviour::V3)),
+        );
+        protected
+            .iter()
+            .try_for_each(|(part, _)| self.space.protect(part.clone(), Access::PLAIN))?;
         for (offset, contents) in self.program.files.private_data() {
             let at = self.space.image_base() + offset;
             let (from, to) = (range.start.max(at), range.end.min(at + contents.len() as u64));
@@ -361,5 +405,6 @@ impl Thread {
                 let _ = self.space.put(from, &contents[(from - at) as usize..(to - at) as usize]);
             }
         }
+        Ok(protected.into_iter().try_for_each(|(part, access)| self.space.protect(part, access))?)
     }
 }

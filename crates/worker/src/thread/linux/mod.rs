@@ -15,20 +15,25 @@ mod epoll;
 mod exec;
 mod exits;
 mod fibres;
+mod file_copies;
+mod file_rooms;
 mod file_times;
 mod files;
 mod fixed_programs;
 mod folders;
 mod fork;
 mod handlers;
+mod held_files;
 mod inheriting_mutexes;
 mod kill;
 mod large_delivery;
 mod large_files;
 mod launches;
 mod links;
+mod listings;
 mod locks;
 mod machine;
+mod mapped_stores;
 mod mappings;
 mod modes;
 mod objects;
@@ -36,6 +41,7 @@ mod pipes;
 mod polling;
 mod preemption;
 mod proc_files;
+mod proc_folders;
 mod processes;
 mod receiving;
 mod remote_reads;
@@ -66,6 +72,7 @@ use super::{Outcome, Stop, Thread};
 use crate::cpu::Reg;
 use crate::program::USUAL_STACK_BYTES;
 use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use syscalls::Sysno;
 use tidewater_model::{Behaviour, Job, ThreadId};
@@ -88,6 +95,25 @@ pub struct System {
     file_times: file_times::FileTimes,
     /// Set once a file has outgrown its blocks.
     chunks: Option<Box<chunk_cache::ChunkCache>>,
+    #[serde(skip)]
+    pub additions: Additions,
+}
+
+/// What the kernel would keep beyond that which 8d25f939 stored. It is empty before [`Behaviour::V3`].
+#[derive(Default, Serialize, Deserialize)]
+pub struct Additions {
+    held_files: held_files::HeldFiles,
+    listings: listings::Listings,
+    inodes: attributes::Inodes,
+    /// The sockets whose peers were closed with bytes unread, until they have been told.
+    reset_sockets: BTreeSet<u64>,
+    failure: Option<exits::Failure>,
+    copies: file_copies::Copies,
+    /// By file, the addresses that are [kept](file_rooms) after its first block.
+    rooms: BTreeMap<u64, Range<u64>>,
+    views: mapped_stores::Views,
+    /// By process. One that is in the job's static program has none.
+    commands: BTreeMap<u32, proc_files::Command>,
 }
 
 /// What the kernel would keep for a lone process. The rest of several [`processes`] share some of it.
@@ -176,22 +202,32 @@ impl Thread {
             self.require_pages_for(call, args)?;
         }
         self.state.process.peak_bytes = self.state.process.peak_bytes.max(self.space.used_bytes());
+        self.take_up_held_files();
         let outcome = match self.behaves_as(Behaviour::V2) {
             true => self
                 .time_changes_before(call, fx)
                 .and_then(|()| table::dispatch(self, call, args, fx)),
             false => self.dispatch_as_v1(call, args, fx),
         };
+        let has_held_files = self.put_down_held_files();
         let result = match outcome {
             Ok(value) => Ok(value),
             Err(Stop::Errno(errno)) => Err(errno),
+            Err(Stop::Waits) => {
+                self.hold_files(call, args);
+                return Err(Stop::Waits);
+            }
             Err(other) => return Err(other),
         };
         self.state
             .process
             .fibres
             .count_call(result.ok().is_none_or(|value| has_only_looked(call, value)));
-        Ok(self.conclude(result))
+        let value = self.conclude(result);
+        if has_held_files {
+            self.release_held_files(fx)?;
+        }
+        Ok(value)
     }
 
     fn refuse_call(&mut self, call: Sysno) -> Outcome {

@@ -70,6 +70,7 @@ impl Thread {
     pub(super) fn forget_attributes(&mut self, node: &Node) {
         self.modes.by_node.remove(node);
         self.system.file_times.forget(node);
+        self.system.additions.inodes.by_node.remove(node);
     }
 
     pub(super) fn change_mode(&mut self, node: Node, wanted: u64) -> Outcome {

@@ -14,6 +14,7 @@ use crate::thread::{Outcome, Thread};
 use libc::{O_CLOEXEC, O_NONBLOCK};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, mem};
+use tidewater_model::Behaviour;
 use tidewater_protocol::thread_io::Effects;
 
 /// Events, as `poll` and `epoll` both number them.
@@ -60,12 +61,27 @@ impl Objects {
 
     /// Grows whenever the object has one of these events anew.
     pub fn edges(&self, id: u64, events: i32) -> u64 {
-        if let Object::Socket(socket) = self.get(id) {
-            let pipes = [(socket.incoming, READABLE), (socket.outgoing, WRITABLE)].into_iter();
-            return pipes.filter_map(|(pipe, kind)| Some(self.edges(pipe?, events & kind))).sum();
-        }
         let counts = [READABLE, WRITABLE].into_iter().zip(self.all[&id].1);
-        counts.filter(|(kind, _)| events & kind != 0).map(|(_, count)| count).sum()
+        let own = counts.filter(|(kind, _)| events & kind != 0).map(|(_, count)| count);
+        let Object::Socket(socket) = self.get(id) else { return own.sum() };
+        let pipes = [(socket.incoming, READABLE), (socket.outgoing, WRITABLE)].into_iter();
+        pipes.filter_map(|(pipe, kind)| Some(self.edges(pipe?, events & kind))).chain(own).sum()
+    }
+
+    /// Keeps a socket's edges from falling as it gives up the pipe that it writes to.
+    pub fn inherit_edges(&mut self, socket: u64, pipe: u64) {
+        let edges = self.edges(pipe, WRITABLE);
+        self.all.entry(socket).and_modify(|(_, [_, writable])| *writable += edges);
+    }
+
+    /// The socket that still has a pipe in common with this one. A pair's ids are neighbours.
+    pub fn peer_of(&self, id: u64, own: Socket) -> Option<u64> {
+        let feeds =
+            |from: Socket, to: Socket| from.outgoing.is_some() && from.outgoing == to.incoming;
+        self.all.range(id - 1..=id + 1).find_map(|(other, (object, _))| {
+            matches!(*object, Object::Socket(it) if feeds(it, own) || feeds(own, it))
+                .then_some(*other)
+        })
     }
 }
 
@@ -100,9 +116,20 @@ impl Thread {
 
     /// The events that the file has now. Adds the objects that could change them to `watched`.
     pub(super) fn events_of(&self, file: &OpenFile, watched: &mut Vec<u64>) -> i32 {
-        let Node::Object(id) = file.node else { return READABLE | WRITABLE };
-        watched.push(id);
         let when = |holds, events| if holds { events } else { 0 };
+        let id = match &file.node {
+            Node::Object(id) => *id,
+            _ if !self.behaves_as(Behaviour::V3) => return READABLE | WRITABLE,
+            Node::Stdout | Node::Stderr => return WRITABLE,
+            // It stands for `/dev/null` as well as for an empty pipe.
+            Node::Stdin => return READABLE | libc::EPOLLHUP,
+            Node::UnsentStdin => return READABLE,
+            node if self.is_piped_input(node) => {
+                return when(file.position < self.node_len(node), READABLE) | libc::EPOLLHUP;
+            }
+            _ => return READABLE | WRITABLE,
+        };
+        watched.push(id);
         match self.system.objects.get(id) {
             Object::Pipe(pipe) => pipe.events(file),
             Object::Socket(socket) => {
@@ -116,6 +143,7 @@ impl Thread {
                 (reading | writing) & (READABLE | WRITABLE)
                     | when(has_ended, READABLE | libc::EPOLLRDHUP)
                     | when(is_broken, WRITABLE)
+                    | when(self.system.additions.reset_sockets.contains(&id), libc::EPOLLERR)
                     | when(has_ended && is_broken, libc::EPOLLHUP)
             }
             Object::Counter { count, .. } => {
@@ -180,7 +208,14 @@ impl Thread {
         buffers: Vec<Buffer>,
         fx: &mut Effects,
     ) -> Outcome {
-        buffers
+        // Only as much of a buffer as is filled need be there.
+        let most_bytes = match *self.system.objects.get(id) {
+            _ if !self.behaves_as(Behaviour::V3) => u64::MAX,
+            Object::Pipe(ref pipe) => pipe.unread_bytes(),
+            Object::Socket(Socket { incoming: Some(pipe), .. }) => self.pipe(pipe).unread_bytes(),
+            _ => u64::MAX,
+        };
+        limit(buffers.clone(), most_bytes)
             .iter()
             .try_for_each(|&[address, len]| self.space.bytes_mut(address, len).map(drop))?;
         if let Object::Timer { .. } = self.system.objects.get(id) {
@@ -189,8 +224,8 @@ impl Thread {
         let taken = match self.system.objects.get_mut(id) {
             Object::Pipe(_) => return self.read_pipe(id, flags, buffers, fx),
             &mut Object::Signals { set } => return self.read_signals(id, set, flags, buffers, fx),
-            &mut Object::Socket(Socket { incoming, .. }) => {
-                return incoming.map_or(Ok(0), |id| self.read_pipe(id, flags, buffers, fx));
+            &mut Object::Socket(socket) => {
+                return self.read_socket(id, socket, flags, buffers, fx);
             }
             Object::Epoll(_) => return fail(libc::EINVAL),
             _ if total(&buffers) < 8 => return fail(libc::EINVAL),
@@ -234,7 +269,7 @@ impl Thread {
         let added = match (self.system.objects.get(id), &buffers[..]) {
             (Object::Pipe(_), _) => return self.write_pipe(id, flags, buffers, fx),
             (&Object::Socket(Socket { outgoing: Some(id), .. }), _) => {
-                return self.write_pipe(id, flags, buffers, fx);
+                return self.write_socket(id, flags, buffers, fx);
             }
             (Object::Socket(_), _) => return self.break_pipe(),
             (_, &[[address, len], ..]) if len >= 8 => self.space.words::<1>(address)?[0],
@@ -271,6 +306,7 @@ impl Thread {
     /// It has neither a descriptor nor a name.
     pub(super) fn free_object(&mut self, id: u64) -> Outcome {
         self.system.objects.all.remove(&id);
+        self.system.additions.reset_sockets.remove(&id);
         self.delete_timer(Key::Descriptor { object: id })
     }
 }

@@ -1,14 +1,41 @@
-//! The few files of `/proc` that programs size themselves by. Each is made as it is opened.
+//! The files that describe the machine, its user and its processes. Each is made as it is opened.
 
 use super::processes::{Life, Member};
 use super::{USER_ID, tree::Node};
 use crate::space::Access;
-use crate::thread::{Outcome, Thread};
-use tidewater_model::PAGE_BYTES;
+use crate::thread::{Outcome, Thread, start::Start};
+use serde::{Deserialize, Serialize};
+use tidewater_model::{Behaviour, PAGE_BYTES};
 use tidewater_protocol::thread_io::Effects;
 
 /// In `/proc/PID/stat`, before the count of OS threads and after it.
 const UNKNOWN_FIELDS: [usize; 2] = [13, 32];
+/// It is in the record, for each process.
+const MOST_COMMAND_BYTES: usize = 4096;
+/// As on Linux.
+const MOST_NAME_BYTES: usize = 15;
+const MOUNTS: &str = "tmpfs / tmpfs rw 0 0\n";
+const USER_NAME: &str = "tidewater";
+
+/// What a process last executed.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Command {
+    name: String,
+    line: String,
+}
+
+impl Command {
+    pub fn new(path: &str, args: &[Vec<u8>]) -> Self {
+        let name = path.rsplit_once('/').map_or(path, |(_, name)| name);
+        Self { name: name.into(), line: command_line(args) }
+    }
+}
+
+/// The text of `/proc/PID/cmdline`.
+fn command_line(args: &[Vec<u8>]) -> String {
+    let bytes = args.iter().flat_map(|it| it.iter().copied().chain([0]));
+    String::from_utf8_lossy(&Vec::from_iter(bytes.take(MOST_COMMAND_BYTES))).into()
+}
 
 impl Thread {
     pub(super) fn is_descriptor_folder(&self, path: &str) -> bool {
@@ -16,6 +43,11 @@ impl Thread {
     }
 
     pub(super) fn proc_text(&self, path: &str) -> Option<String> {
+        if self.behaves_as(Behaviour::V3)
+            && let Some(text) = self.text_since_v3(path)
+        {
+            return Some(text);
+        }
         Some(match path.strip_prefix("/proc/")? {
             "cpuinfo" => {
                 "processor\t: 0\nphysical id\t: 0\ncore id\t\t: 0\ncpu cores\t: 1\n\n".into()
@@ -36,11 +68,31 @@ impl Thread {
             "self/maps" if self.executable.is_some() => self.describe_memory(),
             other => {
                 let (id, name) = other.split_once('/')?;
-                let process =
-                    self.find_process(if id == "self" { 0 } else { id.parse().ok()? }).ok()?;
-                self.describe_process(process, name)?
+                let process = self.process_named(id)?;
+                self.describe_process(process, process.number, name)?
             }
         })
+    }
+
+    /// Times are shown as 0, since they would differ in a replay.
+    fn text_since_v3(&self, path: &str) -> Option<String> {
+        Some(match path {
+            "/etc/passwd" => format!("{USER_NAME}:x:{USER_ID}:{USER_ID}::/tmp:/bin/sh\n"),
+            "/etc/group" => format!("{USER_NAME}:x:{USER_ID}:\n"),
+            "/proc/mounts" => MOUNTS.into(),
+            "/proc/stat" => format!("cpu {0}\ncpu0{0}\nbtime 0\n", " 0".repeat(10)),
+            _ => {
+                let (id, rest) = path.strip_prefix("/proc/")?.split_once("/task/")?;
+                let (fibre, name) = rest.split_once('/')?;
+                let process = self.process_with_fibre(id, fibre)?;
+                self.describe_process(process, self.number_of(fibre.parse().ok()?), name)?
+            }
+        })
+    }
+
+    pub(super) fn executable_of<'a>(&'a self, process: &'a Member) -> &'a Option<String> {
+        let is_running = process.number == self.system.processes.running.number;
+        if is_running { &self.executable } else { &process.context.executable }
     }
 
     /// glibc finds the first OS thread's stack by this. No file is named.
@@ -66,22 +118,29 @@ impl Thread {
         lines.collect()
     }
 
-    fn describe_process(&self, process: &Member, file: &str) -> Option<String> {
+    fn describe_process(&self, process: &Member, fibre: u32, file: &str) -> Option<String> {
         let fibres =
             || self.state.process.fibres.all().filter(|it| it.task.process == process.number);
         let state = match process.life {
             Life::Ended => 'Z',
             Life::Stopped => 'T',
-            _ if fibres().any(|it| it.number == process.number && it.wait.is_some()) => 'S',
+            _ if fibres().any(|it| it.number == fibre && it.wait.is_some()) => 'S',
             _ => 'R',
         };
-        let (id, group, count) =
-            (self.id_of(process.number), self.id_of(process.group), fibres().count());
+        let (id, group, count) = (self.id_of(fibre), self.id_of(process.group), fibres().count());
         let [parent, session] =
             [process.parent, process.session].map(|it| it.map_or(1, |it| self.id_of(it)));
-        let is_running = process.number == self.system.processes.running.number;
-        let path = if is_running { &self.executable } else { &process.context.executable };
-        let name = path.as_ref().unwrap_or(&self.program.job.spec.name).rsplit('/').next()?;
+        let (is_v3, command) =
+            (self.behaves_as(Behaviour::V3), self.system.additions.commands.get(&process.number));
+        let path = command.map(|it| &it.name).or(self.executable_of(process).as_ref());
+        let name = path.unwrap_or(&self.program.job.spec.name).rsplit('/').next()?;
+        let name = if is_v3 { &name[..name.floor_char_boundary(MOST_NAME_BYTES)] } else { name };
+        let bytes = self.bytes_of(process);
+        let memory = if is_v3 {
+            format!("Tgid:\t{id}\nVmSize:\t{0} kB\nVmRSS:\t{0} kB\n", bytes >> 10)
+        } else {
+            String::new()
+        };
         let ([before, after], users) =
             (UNKNOWN_FIELDS.map(|it| " 0".repeat(it)), format!("\t{USER_ID}").repeat(4));
         match file {
@@ -90,8 +149,17 @@ impl Thread {
             )),
             "status" => Some(format!(
                 "Name:\t{name}\nState:\t{state}\nPid:\t{id}\nPPid:\t{parent}\nUid:{users}\nGid:{users}\n\
-                 Threads:\t{count}\n"
+                 Threads:\t{count}\n{memory}"
             )),
+            _ if !is_v3 => None,
+            "statm" => Some(format!("{0} {0} 0 0 0 {0} 0\n", bytes / PAGE_BYTES)),
+            "comm" => Some(format!("{name}\n")),
+            "cmdline" if process.life == Life::Ended => Some(String::new()),
+            "cmdline" => Some(command.map_or_else(
+                || command_line(&Start::of_job(&self.program.job, self.io.me()).args),
+                |it| it.line.clone(),
+            )),
+            "mounts" => Some(MOUNTS.into()),
             _ => None,
         }
     }

@@ -17,7 +17,7 @@ pub(super) const OVERHEAD_BYTES: u64 = 64 << 10;
 pub(super) struct Processes {
     pub running: Member,
     pub others: BTreeMap<u32, Member>,
-    /// The first process has succeeded, and the thread ends once no other can run.
+    /// The first process has ended, and the thread ends once no other can run.
     pub are_leftovers: bool,
 }
 

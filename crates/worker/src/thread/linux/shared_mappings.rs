@@ -11,30 +11,74 @@ use crate::space::Block;
 use crate::thread::{Outcome, Thread};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
-use tidewater_model::PageSet;
+use tidewater_model::{Behaviour, PageSet};
 use tidewater_protocol::thread_io::Effects;
 
-/// For each process. They are in the record.
-const MOST_MAPPINGS: usize = 4096;
+/// For each process, as on Linux. They are in the record.
+const MOST_MAPPINGS: usize = 65_530;
+const MOST_MAPPINGS_IN_V2: usize = 4096;
 /// A file's block goes where this much is free after it, if it can, so that a longer mapping need not move it.
-const GROWING_ROOM_BYTES: u64 = 1 << 30;
+pub(super) const GROWING_ROOM_BYTES: u64 = 1 << 30;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct SharedMapping {
-    range: Range<u64>,
-    file: u64,
+    pub range: Range<u64>,
+    pub file: u64,
     /// Its descriptor was open for writing.
     pub may_write: bool,
 }
 
+pub(super) fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
+    one.start.max(other.start) < one.end.min(other.end)
+}
+
 impl AddressSpaces {
     pub(super) fn has_mapped(&self, block: &Block) -> bool {
-        let Range { start, end } = block.addresses();
-        self.all().flat_map(|it| &it.shared).any(|it| it.range.start < end && start < it.range.end)
+        self.has_mapped_any(&block.addresses())
+    }
+
+    pub(super) fn has_mapped_any(&self, range: &Range<u64>) -> bool {
+        self.all().flat_map(|it| &it.shared).any(|it| overlap(&it.range, range))
     }
 }
 
 impl Thread {
+    /// As [`Self::map_shared`], for a written file.
+    pub(super) fn map_shared_file(
+        &mut self,
+        file: u64,
+        part: Range<u64>,
+        may_write: bool,
+        is_writable: bool,
+        fx: &mut Effects,
+    ) -> Outcome<Option<u64>> {
+        if !self.behaves_as(Behaviour::V3) {
+            self.make_resident(file, part.end, fx)?;
+            return self.map_shared(Some(file), part, may_write, fx);
+        } else if is_writable {
+            self.check_not_copied(file, part.clone())?;
+        }
+        self.gather_file(file, part.end, fx)?;
+        let address = self.map_shared(Some(file), part.clone(), may_write, fx)?;
+        self.keep_room(file, 0);
+        if let Some(address) = address.filter(|_| is_writable) {
+            self.watch_for_stores(file, address..address + (part.end - part.start));
+        }
+        Ok(address)
+    }
+
+    /// Some of the mapping is being made writable.
+    pub(super) fn allow_stores(
+        &mut self,
+        SharedMapping { range, file, .. }: SharedMapping,
+    ) -> Outcome {
+        self.require(range.start, range.end - range.start)?;
+        let offset = self.contents(file).offset_of(range.start).expect("a mapped block stays");
+        self.check_not_copied(file, offset..offset + (range.end - range.start))?;
+        self.watch_for_stores(file, range);
+        Ok(0)
+    }
+
     /// Returns the address of `part` of the file, or of new zeros if there is no file. `None` if that would
     /// take moving what is mapped already.
     pub(super) fn map_shared(
@@ -45,8 +89,14 @@ impl Thread {
         fx: &mut Effects,
     ) -> Outcome<Option<u64>> {
         self.require(0, u64::MAX)?;
-        if self.system.address_spaces.running.shared.len() >= MOST_MAPPINGS {
+        let count = self.system.address_spaces.running.shared.len();
+        if count >= MOST_MAPPINGS_IN_V2 && !self.behaves_as(Behaviour::V3) {
             return fail(libc::ENOMEM);
+        } else if count >= MOST_MAPPINGS {
+            return self.unsupported(
+                &format!("having over {MOST_MAPPINGS} shared mappings"),
+                libc::ENOMEM,
+            );
         }
         let blocks = file.map_or(&[][..], |file| &self.state.process.tree.contents[&file].blocks);
         // The blocks that `part` touches, and what they hold of the file.
@@ -64,6 +114,7 @@ impl Thread {
         let last_mapped = blocks[touched.clone()].iter().rposition(|it| spaces.has_mapped(it));
         let should_stay = |end: u64| {
             last_mapped.is_some()
+                || self.behaves_as(Behaviour::V3)
                 || layout.is_gap(&(end..end + GROWING_ROOM_BYTES / 2))
                 || layout.find_free(len + GROWING_ROOM_BYTES).is_none()
         };
@@ -144,6 +195,12 @@ impl Thread {
         gone: Vec<SharedMapping>,
         fx: &mut Effects,
     ) -> Outcome<()> {
+        for mapping in &gone {
+            self.stop_watching_for_stores(mapping);
+            if self.system.additions.rooms.contains_key(&mapping.file) {
+                self.keep_room(mapping.file, 0);
+            }
+        }
         gone.into_iter().try_for_each(|it| self.free_if_unreachable(&Node::Written(it.file), fx))
     }
 

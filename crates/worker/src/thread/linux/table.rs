@@ -121,11 +121,11 @@ table! {
         V2 mknodat => t.mknod((a, b), c, fx);
     }
     "files' attributes" {
-        V1 stat => t.stat((HERE, a), b, 0);
-        V1 lstat => t.stat((HERE, a), b, AT_SYMLINK_NOFOLLOW);
-        V1 fstat => t.fstat(a, b);
-        V1 newfstatat => t.stat((a, b), c, d as i32);
-        V1 statx => t.statx((a, b), c as i32, d as u32, e);
+        V1 stat => t.stat((HERE, a), b, 0, fx);
+        V1 lstat => t.stat((HERE, a), b, AT_SYMLINK_NOFOLLOW, fx);
+        V1 fstat => t.fstat(a, b, fx);
+        V1 newfstatat => t.stat((a, b), c, d as i32, fx);
+        V1 statx => t.statx((a, b), c as i32, d as u32, e, fx);
         V1 statfs => t.access((HERE, a), libc::F_OK, 0).and_then(|_| t.statfs(b));
         V1 fstatfs => t.open_file(a).map(drop).and_then(|()| t.statfs(b));
         V1 access => t.access((HERE, a), b as i32, 0);

@@ -127,7 +127,9 @@ impl Thread {
     }
 
     pub(super) fn note_next_expiry(&mut self) {
-        self.state.process.fibres.expiry_ns = self.system.timers.next_expiry_ns();
+        let grace_ns = self.system.additions.failure.as_ref().and_then(|it| it.until_ns);
+        self.state.process.fibres.expiry_ns =
+            self.system.timers.next_expiry_ns().into_iter().chain(grace_ns).min();
     }
 
     /// Deletes the running process's. Its alarm outlives `execve`.

@@ -231,6 +231,10 @@ impl Thread {
     ) -> Outcome {
         buffers.iter().try_for_each(|&[address, len]| self.space.bytes(address, len).map(drop))?;
         let end = start.saturating_add(total(&buffers));
+        if end == start && self.behaves_as(Behaviour::V3) {
+            return Ok(0);
+        }
+        self.check_not_copied(file, start..end)?;
         if end > start && end <= LARGEST_FILE_BYTES && self.is_large(file, end) {
             self.begin_chunks(file, fx)?;
             let done = self.transfer(file, start, buffers, true, fx).map_err(as_no_space)?;
@@ -266,7 +270,9 @@ impl Thread {
     }
 
     pub(super) fn set_len(&mut self, file: u64, len: u64, fx: &mut Effects) -> Outcome {
-        if self.check_unsigned(len)? < self.contents(file).len {
+        let old_len = self.contents(file).len;
+        if self.check_unsigned(len)? < old_len {
+            self.check_not_copied(file, len..old_len)?;
             self.warn_if_mapped(file);
         }
         self.resize(file, len, fx)?;
@@ -303,6 +309,7 @@ impl Thread {
             (Node::Written(_), 0) => self.extend_file(descriptor, end, fx),
             (Node::Written(_), libc::FALLOC_FL_KEEP_SIZE) => Ok(0),
             (Node::Written(file), PUNCH_HOLE) => {
+                self.check_not_copied(file, start..end)?;
                 self.fill_with_zeros(file, start..end, fx)?;
                 self.extend_file(descriptor, 0, fx)
             }

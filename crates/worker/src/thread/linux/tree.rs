@@ -4,7 +4,7 @@
 //! /job   where it starts: the job's inputs, and what it writes, which leaves when it exits
 //! /tmp   scratch, which does not
 //! /dev   null, zero, random, urandom, shm, and the standard streams
-//! /proc  self/exe, the program, and a few descriptions
+//! /proc  descriptions of the machine and of the thread's processes
 //! /…     the job's image, if it has one, wherever none of those has the name
 //! ```
 //!
@@ -17,7 +17,7 @@ use crate::space::Block;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use tidewater_model::image::{Entry, MOST_LINKS};
+use tidewater_model::image::{CODE, DATA, Entry, MOST_LINKS};
 
 pub const JOB_FOLDER: &str = "/job/";
 pub const PROGRAM_PATH: &str = "/proc/self/exe";
@@ -98,6 +98,13 @@ impl Contents {
         self.blocks.iter().map(Block::len).sum()
     }
 
+    /// Where in the file an address of one of its blocks lies.
+    pub fn offset_of(&self, address: u64) -> Option<u64> {
+        let nth = self.blocks.iter().position(|it| it.addresses().contains(&address))?;
+        let before_bytes: u64 = self.blocks[..nth].iter().map(Block::len).sum();
+        Some(before_bytes + (address - self.blocks[nth].addresses().start))
+    }
+
     /// The parts of the blocks that hold `range` of the file.
     pub fn pieces(&self, range: Range<u64>) -> impl Iterator<Item = (&Block, Range<u64>)> {
         let mut end = 0;
@@ -169,6 +176,28 @@ impl Tree {
             Some(_) => None,
             None => inputs.image.as_ref()?.link_at(real),
         })
+    }
+
+    /// One of the paths that lead to the node.
+    pub fn path_of(&self, node: &Node, inputs: &Inputs) -> Option<String> {
+        match node {
+            Node::Folder(path) => Some(path.clone()),
+            Node::Link { path, .. } => Some(path.to_string()),
+            Node::Null => Some("/dev/null".into()),
+            Node::Zero => Some("/dev/zero".into()),
+            Node::Random => Some("/dev/urandom".into()),
+            Node::Input(nth) => {
+                let given = inputs
+                    .by_name
+                    .iter()
+                    .filter(|(_, it)| *it == nth)
+                    .max_by_key(|(name, _)| name.len());
+                let name = given?.0;
+                let in_image = name.strip_prefix(CODE).or(name.strip_prefix(DATA));
+                Some(in_image.map_or_else(|| format!("{JOB_FOLDER}{name}"), String::from))
+            }
+            _ => self.made.iter().find(|(_, it)| *it == node).map(|(path, _)| path.clone()),
+        }
     }
 
     /// The names in a folder, in order.
