@@ -158,11 +158,13 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A crash shuffled the values of a channel that joins had put in order](bugs/crash-reorders-a-channel.md)
 - [A crash while files were delivered made them pass the limit on storage](bugs/redelivery-takes-the-storage.md)
 - [A deep path got an honest worker killed](bugs/deep-path-kills-the-worker.md)
+- [A deleted file failed its job, or another of its tenant](bugs/deleted-file-fails-the-job.md)
 - [A device on standard input read as empty](bugs/device-on-standard-input.md)
 - [A drain threw away a job's work if its cut was slow](bugs/drain-loses-a-slow-cut.md)
 - [A false exit held up every tenant's quota, and blocked a drain](bugs/false-exit.md)
 - [A few seconds of short sleeps left a pthread's turn at five minutes](bugs/ticks-leave-a-long-turn.md)
 - [A field that was skipped on one side still changed a value](bugs/one-sided-field-changes-a-value.md)
+- [A mapped file was older than its thread's last line](bugs/mapped-file-is-older-than-its-last-line.md)
 - [Replicates drew the same random numbers](bugs/replicates-share-a-seed.md)
 - [Files lost their modes, and dot files their names](bugs/modes-and-dot-files.md)
 - [A 32-bit call ended a job early, with status 0](bugs/32-bit-call-ends-a-job.md)
@@ -335,6 +337,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [One node that nobody could dial hung every job, and `health` was content](bugs/node-that-nobody-can-dial.md)
 - [One node's key could read or destroy any checkpoint](bugs/node-key-destroys-checkpoints.md)
 - [One node's key could speak as any node](bugs/node-key-poses-as-another.md)
+- [One task that passed the storage limit ended its whole array](bugs/one-task-past-the-storage-limit-ends-its-array.md)
 - [OpenMP waited for ever for a checkpoint that it did not need](bugs/openmp-outgrows-the-disks.md)
 - [Output whose sync had failed was later counted as a copy](bugs/failed-sync-is-trusted.md)
 - [Packing, or a crash, drove a healthy job past `vm.max_map_count`](bugs/packing-passes-the-limit-of-mappings.md)
@@ -396,6 +399,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [`drain` waited without a word](bugs/drain-waits-in-silence.md)
 - [`fetch` followed links out of its folder, and printed a job's names raw](bugs/fetch-follows-links.md)
 - [`fetch` of lost output hung if the files had been listed before](bugs/fetch-waits-for-lost-output.md)
+- [`fetch` succeeded with a file of zeros on a full network disk](bugs/fetch-overlooks-a-late-write-error.md)
 - [`flock` excluded nothing](bugs/flock-excluded-nothing.md)
 - [`forget` and `fetch` trusted an older copy of a checkpoint](bugs/forget-trusts-an-older-copy.md)
 - [`forget` took the last copy of a checkpoint when the other holder had none](bugs/forget-trusts-a-missing-copy.md)

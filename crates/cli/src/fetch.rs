@@ -3,10 +3,12 @@
 //! Invariants: a local file is replaced only if the user asked for that, and then only by a whole one.
 //! No link inside the output folder is followed. A file that cannot be copied costs no other.
 //! Nothing gets a permission that the user's umask withholds, or a set-id bit.
+//! A fetch succeeds only once every file, and the name that leads to it, is safe on the disk.
 
 use crate::own_folders::OwnFolders;
 use crate::show;
 use anyhow::{Context, Result, ensure};
+use std::collections::BTreeSet;
 use std::fs::{self, File, Permissions};
 use std::io::{self, BufRead, BufReader, ErrorKind};
 use std::os::unix::fs::PermissionsExt;
@@ -30,6 +32,7 @@ pub fn files(
     files.sort_by_key(|file| (file.task, file.thread));
     let (names, folders) = Default::default();
     let mut fetch = Fetch { client, job, dir, overwrite, names, folders };
+    let new_levels = dir.ancestors().take_while(|it| !it.exists()).count();
     let (mut renamed, mut failures) = (Vec::new(), 0);
     for file in &files {
         match fetch.file(file) {
@@ -46,6 +49,12 @@ pub fn files(
                 show::note(format_args!("{:?} of thread {}: {error:#}", file.name, file.thread));
             }
         }
+    }
+    let inner =
+        paths.iter().flat_map(|it| it.ancestors().skip(1).take_while(|it| it.starts_with(dir)));
+    let outer = dir.ancestors().take(new_levels + 1).filter(|_| !paths.is_empty());
+    for folder in BTreeSet::from_iter(inner.chain(outer)) {
+        sync_folder(folder).with_context(|| folder.display().to_string())?;
     }
     if let Some(example) = renamed.first() {
         show::note(format_args!(
@@ -135,7 +144,9 @@ impl Fetch<'_> {
         };
         if self.overwrite && !fs::symlink_metadata(&path)?.is_dir() {
             draft.persist(&path)?;
-        } else if !(path.is_file() && are_equal(&draft, &path).unwrap_or(false)) {
+        } else if path.is_file() && are_equal(&draft, &path).unwrap_or(false) {
+            File::open(&path)?.sync_all()?;
+        } else {
             return self.place(draft, folder, &self.beside(name));
         }
         Ok(path)
@@ -182,6 +193,17 @@ fn restrict_owner(draft: &Path, mode: u16) -> io::Result<()> {
     }
     let mode = fs::metadata(draft)?.permissions().mode() & !lent;
     fs::set_permissions(draft, Permissions::from_mode(mode))
+}
+
+/// Passes over a folder that may be written but not read, or whose file system has no such call.
+fn sync_folder(folder: &Path) -> io::Result<()> {
+    use ErrorKind::{InvalidInput, PermissionDenied, Unsupported};
+    match File::open(folder.join(".")).and_then(|it| it.sync_all()) {
+        Err(error) if matches!(error.kind(), PermissionDenied | InvalidInput | Unsupported) => {
+            Ok(())
+        }
+        outcome => outcome,
+    }
 }
 
 fn are_equal(one: &Path, other: &Path) -> io::Result<bool> {

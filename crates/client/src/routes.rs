@@ -154,7 +154,7 @@ impl Client {
         self.get(&format!("jobs/{}/files", escape(job)))
     }
 
-    /// Copies one of [`Client::files`] to the path `to`, with holes where it has only zeros.
+    /// Copies one of [`Client::files`] to the path `to`, with holes where it has only zeros, and syncs it.
     pub fn download(&self, job: impl Display, file: &OutputFile, to: &Path) -> Result<(), Error> {
         let task = file.task.map_or(String::new(), |index| format!("&task={index}"));
         let path = format!(
@@ -172,7 +172,10 @@ impl Client {
                 match from.read(&mut buffer) {
                     Ok(0) => {
                         let ended = copy.stream_position().and_then(|len| copy.set_len(len));
-                        return Ok(ended.map_err(Error::file(to))?);
+                        // A network disk tells of a failed write only now.
+                        return Ok(ended
+                            .and_then(|()| copy.sync_all())
+                            .map_err(Error::file(to))?);
                     }
                     Ok(len) if buffer[..len] == zeros[..len] => {
                         copy.seek_relative(len as i64).map_err(Error::file(to))?

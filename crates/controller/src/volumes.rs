@@ -27,6 +27,9 @@ pub async fn tend(leader: Arc<Leader>) {
         for (contact, names) in chores.news {
             leader.tell_node(&contact, &Notice::Volumes(names));
         }
+        for (contact, key, number) in chores.sweeps {
+            leader.tell_node(&contact, &Notice::Sweep(key, number));
+        }
         chores.repairs.into_iter().for_each(|it| _ = repairs.spawn(repair(leader.clone(), it)));
         finishing.try_join_next();
         if finishing.is_empty() && !chores.ended.is_empty() {

@@ -119,6 +119,7 @@ fn on_notice(node: &Arc<Node>, sender: Arc<str>, notice: Notice) {
             }
         }),
         Notice::Released { key, to } => node.writers.note_release(key, &sender, &to),
+        Notice::Sweep(key, number) => post(node, move |session| session.begin_sweep(key, number)),
         Notice::Volumes(names) => node.volume_upkeep.note_news(names),
         Notice::Forget(chains) => access::forget(node, sender, chains),
     }

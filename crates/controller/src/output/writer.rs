@@ -5,6 +5,7 @@
 //! recorded is as if it had never been: the next writer starts a segment of its own, and the
 //! threads send it again.
 
+use super::pieces::SpanDecoder;
 use super::voided::Voided;
 use super::{Author, Reader, Record};
 use crate::error::{Error, Result};
@@ -12,8 +13,11 @@ use crate::leader::Leader;
 use crate::store::{Item, PIECE_BYTES, Segment, frames};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::mem::take;
+use std::ops::Range;
 use std::sync::Arc;
 use tidewater_model::{Epoch, JobId, JobRef, ThreadKey};
+use tidewater_protocol::chunks::Span;
 use tidewater_protocol::wire::cell::Sender;
 use tidewater_protocol::wire::control::{Mark, OutputChunk, Stream};
 use tidewater_sabotage::{Bug, Step, planted, reach};
@@ -81,6 +85,20 @@ struct Open {
     /// How many of them were left when those of ended threads were last dropped.
     ends_kept: usize,
     voided: Voided,
+    spans: BTreeMap<Author, SpanDecoder>,
+}
+
+/// What some records would add to the open segment.
+#[derive(Default)]
+struct Batch {
+    ends: Ends,
+    frames: Vec<u8>,
+    taken: Vec<(Author, Stream, u64)>,
+    spans: BTreeMap<Author, SpanDecoder>,
+    /// By the job itself, or by each of its tasks.
+    added_bytes: BTreeMap<JobId, u64>,
+    /// The threads that deliver files, and the chunks that they name.
+    named: BTreeMap<ThreadKey, Vec<Range<u64>>>,
 }
 
 impl Writer {
@@ -111,30 +129,25 @@ impl Writer {
             closed => closed.insert(Open::try_open(leader, job, &mut self.opening).await?),
         };
 
-        let (mut ends, mut frames, mut taken) = (Ends::new(), Vec::new(), Vec::new());
-        for ((.., record), current) in
-            sent.into_iter().flat_map(|(_, records)| records).zip(current)
-        {
-            let known = open.ends.get(&record.author()).copied().unwrap_or_default();
-            let end = ends.entry(record.author()).or_insert(known);
-            let (thread, stream, before) =
-                (record.author(), record.chunk.stream.clone(), frames.len());
-            if current {
-                take_new(record, end, &mut frames, open.segment.len);
-            }
-            match (frames.len() - before) as u64 {
-                0 => {}
-                // It makes room for the rest of this batch, and does no harm if it comes again.
-                bytes if stream == Stream::Restart => open.voided.note(thread, &stream, bytes),
-                bytes => taken.push((thread, stream, bytes)),
+        let records = sent.into_iter().flat_map(|(_, records)| records).zip(current);
+        let mut records = Vec::from_iter(records.map(|((key, _, record), is)| (key, record, is)));
+        let mut batch = open.frame(&records);
+        if !batch.frames.is_empty() {
+            let refused = leader.decide_at_once(|state| {
+                state.note_voided_output(job, open.voided.bytes);
+                take(&mut batch.named)
+                    .into_iter()
+                    .for_each(|(key, it)| state.note_delivery(key, it));
+                let written_bytes = open.segment.len - open.confirmed_len;
+                state.make_room_for_output(job, written_bytes, take(&mut batch.added_bytes))
+            });
+            if !refused.is_empty() {
+                records.retain(|(key, ..)| !refused.contains(&key.job));
+                batch = open.frame(&records);
             }
         }
+        let Batch { ends, frames, taken, spans, .. } = batch;
         if !frames.is_empty() {
-            let unconfirmed = open.segment.len - open.confirmed_len + frames.len() as u64;
-            leader.decide_at_once(|state| {
-                state.note_voided_output(job, open.voided.bytes);
-                state.make_room_for_output(job, unconfirmed)
-            })?;
             match leader.store.extend(open.segment, &frames) {
                 Ok(longer) => open.segment = longer,
                 Err(error) => {
@@ -143,6 +156,7 @@ impl Writer {
                 }
             }
             open.ends.extend(&ends);
+            open.spans.extend(spans);
             taken
                 .iter()
                 .for_each(|(thread, stream, bytes)| open.voided.note(*thread, stream, *bytes));
@@ -157,6 +171,7 @@ impl Writer {
                 });
             });
             open.voided.retain(|thread| open.ends.contains_key(&thread));
+            open.spans.retain(|thread, _| open.ends.contains_key(thread));
             open.ends_kept = open.ends.len();
         }
         if open.confirmed_len < open.segment.len {
@@ -184,6 +199,43 @@ impl Writer {
 }
 
 impl Open {
+    /// Takes only the records that are marked as a current copy's.
+    fn frame(&mut self, records: &[(ThreadKey, Record, bool)]) -> Batch {
+        let mut batch = Batch::default();
+        for (key, record, is_current) in records {
+            let (thread, OutputChunk { stream, bytes, .. }) = (record.author(), &record.chunk);
+            let known = self.ends.get(&thread).copied().unwrap_or_default();
+            let (end, before) = (batch.ends.entry(thread).or_insert(known), batch.frames.len());
+            if !is_current {
+                continue;
+            }
+            let new_len = take_new(record, end, &mut batch.frames, self.segment.len);
+            let framed_bytes = (batch.frames.len() - before) as u64;
+            if framed_bytes == 0 {
+                continue;
+            }
+            *batch.added_bytes.entry(key.job).or_default() += framed_bytes;
+            match stream {
+                Stream::Stdout | Stream::Stderr => {}
+                Stream::Restart => {
+                    // It makes room for the rest of this batch, and does no harm if it comes again.
+                    self.voided.note(thread, stream, framed_bytes);
+                    batch.spans.insert(thread, SpanDecoder::default());
+                    continue;
+                }
+                Stream::Spans(_) => {
+                    let so_far = || self.spans.get(&thread).cloned().unwrap_or_default();
+                    let spans = batch.spans.entry(thread).or_insert_with(so_far);
+                    spans.push(&bytes[bytes.len() - new_len..]);
+                    batch.named.entry(*key).or_default().extend(spans.map(Span::chunks));
+                }
+                _ => _ = batch.named.entry(*key).or_default(),
+            }
+            batch.taken.push((thread, stream.clone(), framed_bytes));
+        }
+        batch
+    }
+
     async fn try_open(
         leader: &Leader,
         job: JobId,
@@ -220,34 +272,33 @@ impl Open {
             ends,
             ends_kept: 0,
             voided,
+            spans: BTreeMap::new(),
         })
     }
 }
 
-/// Frames the part of a record that lies past `end`, unless it would leave a gap.
-fn take_new(
-    Record { thread, chunk, task }: Record,
-    end: &mut Mark,
-    frames: &mut Vec<u8>,
-    start: u64,
-) {
+/// Frames the part of a record that lies past `end`, unless it would leave a gap. Returns that part's length.
+fn take_new(record: &Record, end: &mut Mark, frames: &mut Vec<u8>, start: u64) -> usize {
+    let Record { thread, ref chunk, task } = *record;
     if planted(Bug::SkipOutputDedup) {
         end.offset = chunk.offset;
     }
     if !chunk.bytes.is_empty() {
-        *end = end.before(&chunk);
+        *end = end.before(chunk);
     }
-    let Some(known) = end.offset.checked_sub(chunk.offset) else { return };
+    let Some(known) = end.offset.checked_sub(chunk.offset) else { return 0 };
     if chunk.stream.name_bytes() > Stream::LONGEST_NAME_BYTES {
-        return;
+        return 0;
     }
-    for piece in chunk.bytes.get(known as usize..).unwrap_or_default().chunks(PIECE_BYTES) {
+    let new = chunk.bytes.get(known as usize..).unwrap_or_default();
+    for piece in new.chunks(PIECE_BYTES) {
         let (stream, bytes) = (chunk.stream.clone(), chunk.bytes.slice_ref(piece));
         let record =
             Record { thread, task, chunk: OutputChunk { offset: end.offset, stream, bytes } };
         frames::encode(frames, start, &postcard::to_stdvec(&record).expect("it always serialises"));
         *end = end.after(piece);
     }
+    new.len()
 }
 
 fn cannot_store(error: io::Error) -> Error {

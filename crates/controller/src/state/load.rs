@@ -183,6 +183,7 @@ impl State {
             jobs: Default::default(),
             uploads: Default::default(),
             lost: Default::default(),
+            garbage: Default::default(),
             stopping: Default::default(),
             held_successes: Default::default(),
             disks: Default::default(),

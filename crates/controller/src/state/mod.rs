@@ -15,6 +15,7 @@ mod clocks;
 mod dependencies;
 mod disks;
 mod drains;
+mod garbage;
 mod gauges;
 mod health;
 mod held_successes;
@@ -152,6 +153,7 @@ pub struct State {
     repairs: repairs::Repairs,
     volumes: tidewater_protocol::chunks::Volumes,
     volume_upkeep: volume_upkeep::VolumeUpkeep,
+    garbage: garbage::Garbage,
 
     /// Nothing is placed before this, because most of the cluster is expected back.
     gather_until: Duration,

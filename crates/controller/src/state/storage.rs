@@ -3,12 +3,12 @@
 //!
 //! Nothing that was confirmed is ever deleted to make room. An upload past a tenant's limit is
 //! refused, and a job that writes past it fails. Files that a crash had delivered twice count once, for as
-//! long as the disks then hold no more than twice the limit.
+//! long as the disks then hold no more than twice the limit. No job is refused for the sake of [deleted files](super::garbage).
 
 use super::State;
 use crate::error::{Error, Result};
 use crate::store::{Item, Segment};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use tidewater_model::units::Size;
 use tidewater_model::{Digest, JobId, JobRef, TenantId};
@@ -105,24 +105,38 @@ impl State {
         }
     }
 
-    /// Reserves room for all of the job's output that is not yet confirmed, or else fails the job.
-    pub fn make_room_for_output(&mut self, job: JobId, bytes: u64) -> Result<()> {
-        let Some(known) = self.jobs.get_mut(&job) else { return Ok(()) };
-        known.unconfirmed_bytes = 0;
-        let tenant = known.submission.job.tenant;
-        let Err(why) = self.check_storage(tenant, bytes) else {
-            self.job_mut(job).unconfirmed_bytes = bytes;
-            return Ok(());
-        };
-        self.step_ending(job, &Event::Discard(Outcome::Broken(why.to_string())));
-        Err(why)
+    /// Reserves room for the job's output that is not yet confirmed: `written_bytes`, and what each of its
+    /// writers adds. Fails those whose part does not fit, and returns them. A writer is the job, or a task of it.
+    pub fn make_room_for_output(
+        &mut self,
+        job: JobId,
+        written_bytes: u64,
+        added_bytes: BTreeMap<JobId, u64>,
+    ) -> BTreeSet<JobId> {
+        let Some(known) = self.jobs.get_mut(&job) else { return BTreeSet::new() };
+        known.unconfirmed_bytes = written_bytes;
+        let (tenant, mut refused) = (known.submission.job.tenant, BTreeSet::new());
+        let least_first =
+            BTreeSet::from_iter(added_bytes.into_iter().map(|(id, bytes)| (bytes, id)));
+        for (bytes, writer) in least_first {
+            let Err(why) = self.check_storage(tenant, bytes) else {
+                self.job_mut(job).unconfirmed_bytes += bytes;
+                continue;
+            };
+            refused.insert(writer);
+            if self.jobs.contains_key(&writer) && !self.awaits_garbage(tenant) {
+                self.step_ending(writer, &Event::Discard(Outcome::Broken(why.to_string())));
+            }
+        }
+        refused
     }
 
     /// A running job's program and inputs are among its tenant's uploads.
     pub(super) fn storage_bytes(&self, tenant: TenantId) -> u64 {
         let theirs = self.jobs.values().filter(|job| job.submission.job.tenant == tenant);
         let voided: u64 = theirs.clone().map(|job| job.history.voided_bytes).sum();
-        let excused = voided.min(self.storage_limit(tenant).unwrap_or(u64::MAX));
+        let excused = (voided + self.undelivered_bytes(tenant))
+            .min(self.storage_limit(tenant).unwrap_or(u64::MAX));
         let in_volumes = theirs.clone().map(|job| self.volumes.bytes_of(job.submission.job.id));
         let output = theirs.map(|job| {
             let reserved = if job.history.end.is_none() { job.unconfirmed_bytes } else { 0 };

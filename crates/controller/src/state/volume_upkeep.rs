@@ -5,7 +5,7 @@ use crate::store::Standing;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
-use tidewater_model::{JobId, NodeId};
+use tidewater_model::{JobId, NodeId, ThreadKey};
 use tidewater_protocol::chunks::{ChunkId, LOST, Runs, Volume, VolumeId, VolumeName, Writer};
 use tidewater_protocol::directory::Outcome;
 use tidewater_protocol::ending::Event;
@@ -42,6 +42,8 @@ pub struct VolumeChores {
     pub ended: BTreeSet<Writer>,
     /// With the address of the node to tell.
     pub news: Vec<(String, Vec<VolumeName>)>,
+    /// The threads whose [garbage](super::garbage) is wanted, each with its owner's address and a number.
+    pub sweeps: Vec<(String, ThreadKey, u64)>,
 }
 
 pub struct PendingVolumeRepair {
@@ -68,7 +70,7 @@ impl State {
         for (node, names) in self.volumes.take_news() {
             chores.news.extend(self.contact_of(node).map(|at| (at, Vec::from_iter(names))));
         }
-        chores
+        VolumeChores { sweeps: self.continue_sweeps(), ..chores }
     }
 
     pub fn finish_volumes(&mut self, writer: Writer, delivered: Runs<()>) {

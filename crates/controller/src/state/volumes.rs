@@ -23,6 +23,9 @@ impl State {
                 let writer = Writer { job, task, key: *key };
                 self.serve_owner(node, writer, op).unwrap_or_else(|why| {
                     self.volumes.close(writer);
+                    if self.awaits_garbage(self.tenant_of(job)) {
+                        return VolumeReply::Sweeping;
+                    }
                     // It is new, so only a checkpoint from after this refusal can have heard of it.
                     let horizon = ChunkId(self.next_volume_id().chunks().end);
                     VolumeReply::Refused { why, horizon }
@@ -59,8 +62,10 @@ impl State {
                 replicas.map_or(VolumeReply::Later, |it| self.open_volume(writer, it))
             }
             VolumeOp::Commit { first, lens } => {
+                self.garbage.note_write(writer);
                 let bytes = lens.iter().copied().map(u64::from).sum();
                 self.check_storage(tenant, bytes).map_err(over_quota)?;
+                self.outdate_sweep(tenant);
                 match self.volumes.commit(writer, *first, lens) {
                     true => VolumeReply::Done,
                     false => VolumeReply::Closed,
@@ -70,6 +75,10 @@ impl State {
                 if self.directory.entry(key).is_some_and(|entry| entry.may_release_chunks()) {
                     self.volumes.release(writer, needed);
                 }
+                VolumeReply::Done
+            }
+            VolumeOp::Swept(number) => {
+                self.garbage.note_swept(tenant, writer, *number);
                 VolumeReply::Done
             }
             VolumeOp::Locate(id) => {

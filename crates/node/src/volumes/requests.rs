@@ -78,6 +78,30 @@ impl Session {
         }
         self.load_chunks(key, now);
         self.release_chunks(key);
+        self.continue_sweep(key);
+    }
+
+    /// Some job of the thread's tenant lacks room.
+    pub fn begin_sweep(&mut self, key: ThreadKey, number: u64) {
+        if let Some(thread) = self.threads.get_mut(&key) {
+            thread.copy.releases.begin_sweep(number);
+            self.stir(key);
+        }
+    }
+
+    fn continue_sweep(&mut self, key: ThreadKey) {
+        let thread = self.thread(key);
+        if !thread.custody.is_settled() {
+            return;
+        }
+        let cannot_be_saved =
+            thread.copy.saving.lacks_room() || !thread.entry().may_release_chunks();
+        if let Some(number) = thread.copy.releases.take_swept(cannot_be_saved) {
+            let answer = async move |owner: Owner| owner.ask(VolumeOp::Swept(number)).await;
+            self.work_on_chunks(key, answer, |_, _| {});
+        } else if thread.copy.releases.sweep_needs_checkpoint() {
+            thread.copy.saving.want(true);
+        }
     }
 
     fn requests(&mut self, key: ThreadKey) -> &mut Requests {

@@ -89,7 +89,9 @@ impl Appender {
     fn give_up(&mut self, reply: VolumeReply) -> Appended {
         let VolumeReply::Refused { why, horizon } = reply else {
             // Those that were full may have room by the time that enough machines are up.
-            self.full.clear();
+            if !matches!(reply, VolumeReply::Sweeping) {
+                self.full.clear();
+            }
             return Appended::TryAgain;
         };
         *self = Self::default();

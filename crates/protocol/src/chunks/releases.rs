@@ -47,15 +47,45 @@ pub struct Releases {
     /// Unless the leader has been told just this.
     confirmed: Option<Needed>,
     released: Needed,
+    /// The leader's last request for the thread's garbage.
+    sweep: Option<(u64, Sweep)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Sweep {
+    Asked,
+    Captured,
+    Confirmed,
 }
 
 impl Releases {
     pub fn on_captured(&mut self, needed: Needed) {
         self.captured = needed;
+        self.advance_sweep(Sweep::Asked, Sweep::Captured);
     }
 
     pub fn on_confirmed(&mut self) {
         self.confirmed = Some(self.captured.clone()).filter(|it| *it != self.released);
+        self.advance_sweep(Sweep::Captured, Sweep::Confirmed);
+    }
+
+    /// The leader wants all that is garbage now. It repeats a request until it has the answer.
+    pub fn begin_sweep(&mut self, number: u64) {
+        self.sweep = self.sweep.filter(|it| it.0 == number).or(Some((number, Sweep::Asked)));
+    }
+
+    pub fn sweep_needs_checkpoint(&self) -> bool {
+        self.sweep.is_some_and(|it| it.1 == Sweep::Asked)
+    }
+
+    /// The number of a sweep for which no more can be done.
+    pub fn take_swept(&mut self, cannot_be_saved: bool) -> Option<u64> {
+        let is_done = |step| step == Sweep::Confirmed && self.confirmed.is_none();
+        self.sweep.take_if(|it| cannot_be_saved || is_done(it.1)).map(|it| it.0)
+    }
+
+    fn advance_sweep(&mut self, from: Sweep, to: Sweep) {
+        self.sweep.iter_mut().filter(|it| it.1 == from).for_each(|it| it.1 = to);
     }
 
     /// What to tell the leader. A rank whose job recovers as a whole may go back past a checkpoint that is

@@ -116,6 +116,17 @@ impl Volumes {
         runs.map(|(run, _)| (run.clone(), ())).collect()
     }
 
+    pub fn may_have_garbage(&self, writer: Writer) -> bool {
+        self.written_by(writer).any(|id| !self.all[&id].is_final)
+    }
+
+    /// The size of the thread's chunks that are not among these, unless it is known to have delivered them.
+    pub fn bytes_outside(&self, writer: Writer, chunks: &Runs<()>) -> u64 {
+        let volumes = self.written_by(writer).map(|id| &self.all[&id]).filter(|it| !it.is_final);
+        let count = |run| chunks.gaps(run).map(|gap| gap.end - gap.start).sum::<u64>();
+        volumes.flat_map(|it| it.chunks.iter()).map(|(run, len)| count(run) * u64::from(*len)).sum()
+    }
+
     fn written_by(&self, writer: Writer) -> impl Iterator<Item = VolumeId> {
         self.by_writer.range((writer, VolumeId(0))..=(writer, VolumeId(u64::MAX))).map(|it| it.1)
     }

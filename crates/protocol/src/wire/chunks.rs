@@ -58,6 +58,8 @@ pub enum VolumeOp {
         lens: Vec<u32>,
     },
     Release(Needed),
+    /// It has released what it could, as the sweep of this number asked.
+    Swept(u64),
     Locate(VolumeId),
 }
 
@@ -74,6 +76,8 @@ pub enum VolumeReply {
     },
     /// Too few machines are up, or the asker is not known to be the owner.
     Later,
+    /// There is no room, but the tenant's garbage is being released. Ask again.
+    Sweeping,
     Fates(Vec<Fate>),
 }
 

@@ -30,6 +30,8 @@ pub enum Notice {
     Released { key: ThreadKey, to: String },
     /// From a controller: some of what you have of these volumes may be deleted.
     Volumes(Vec<VolumeName>),
+    /// From a controller to an owner: release the thread's garbage, and answer with this number.
+    Sweep(ThreadKey, u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,7 +73,7 @@ pub struct Repair {
 
 impl Notice {
     pub fn is_a_controllers(&self) -> bool {
-        matches!(self, Self::Poke { .. } | Self::Volumes(_))
+        matches!(self, Self::Poke { .. } | Self::Volumes(_) | Self::Sweep(..))
     }
 }
 

@@ -422,6 +422,9 @@ impl Thread {
             Some(Trap::Syscall32) if self.behaves_as(Behaviour::V2) => Next::Syscall32,
             Some(Trap::Syscall | Trap::Syscall32) => Next::Syscall,
         };
+        if matches!(self.state.next, Next::Gate | Next::Syscall | Next::Syscall32) {
+            self.count_stores_to_files();
+        }
         if self.prelude.is_some() && !matches!(self.state.next, Next::Resume) {
             self.end_prelude();
         }

@@ -423,6 +423,7 @@ impl Thread {
         running.task.free_calls = 0;
         let forfeited = running.task.busy_turns.wrapping_mul(CALLS_STRIDE) % CALLS_PER_TURN;
         (fibres.leaving, fibres.calls, self.state.next) = (None, forfeited, Next::BeginTurn);
+        self.count_stores_to_files();
         self.enter_process(self.state.process.fibres.running.task.process);
         self.begin_turn(fx)
     }

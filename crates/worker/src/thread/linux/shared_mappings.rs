@@ -209,6 +209,13 @@ impl Thread {
         self.space.set_shared(shared.iter().map(|it| it.range.clone()).collect());
     }
 
+    /// The process has begun a call or ended its turn. A replay has made its stores only once it gets here.
+    pub(in crate::thread) fn count_stores_to_files(&mut self) {
+        if self.behaves_as(tidewater_model::Behaviour::V3) {
+            self.expect_stores_to_files();
+        }
+    }
+
     /// A call is over, so the process may store to its files before it makes the next.
     pub(in crate::thread) fn expect_stores_to_files(&mut self) {
         if self.system.address_spaces.running.shared.iter().any(|it| it.may_write) {
