@@ -2,6 +2,7 @@
 
 use crate::JobId;
 use serde::{Deserialize, Serialize};
+use std::sync::{Arc, OnceLock};
 use std::{fmt, str::FromStr};
 
 /// The variable that holds a task's index.
@@ -10,11 +11,22 @@ const MOST_TASKS: u64 = 1_000_000;
 const MOST_RANGES: usize = 10_000;
 
 /// Written as Slurm's are: `0-199`, `1,5,10-20:2` or `0-199%20`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Array {
-    /// In order, and apart.
+    /// In the order of their first indices. They may interleave, but share no index.
     ranges: Vec<Range>,
     pub most_running: Option<u32>,
+    #[serde(skip)]
+    order: Arc<OnceLock<Order>>,
+}
+
+/// Finds indices by their positions, and positions by their indices.
+#[derive(Debug)]
+enum Order {
+    /// The position at which each range starts, and then the count.
+    Apart(Vec<u64>),
+    /// Every index.
+    Interleaved(Vec<u32>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -50,27 +62,60 @@ pub enum ParseArrayError {
 
 impl Array {
     pub fn count(&self) -> u64 {
-        self.ranges.iter().map(Range::count).sum()
+        match self.order() {
+            Order::Apart(starts) => starts[self.ranges.len()],
+            Order::Interleaved(indices) => indices.len() as u64,
+        }
     }
 
     /// The index that so many come before.
-    pub fn nth(&self, mut position: u64) -> Option<u32> {
-        for range in &self.ranges {
-            if position < range.count() {
-                return Some(range.first + position as u32 * range.step);
+    pub fn nth(&self, position: u64) -> Option<u32> {
+        match self.order() {
+            Order::Apart(starts) => {
+                let at = starts.partition_point(|&start| start <= position) - 1;
+                let range = self.ranges.get(at)?;
+                Some(range.first + (position - starts[at]) as u32 * range.step)
             }
-            position -= range.count();
+            Order::Interleaved(indices) => indices.get(position as usize).copied(),
         }
-        None
     }
 
     /// How many indices come before this one, if the array has it.
     pub fn position(&self, index: u32) -> Option<u64> {
-        let at = self.ranges.partition_point(|range| range.last < index);
-        let range = self.ranges.get(at)?;
-        let offset = index.checked_sub(range.first).filter(|it| it % range.step == 0)?;
-        let before: u64 = self.ranges[..at].iter().map(Range::count).sum();
-        Some(before + u64::from(offset / range.step))
+        match self.order() {
+            Order::Apart(starts) => {
+                let at = self.ranges.partition_point(|range| range.last < index);
+                let range = self.ranges.get(at)?;
+                let offset = index.checked_sub(range.first).filter(|it| it % range.step == 0)?;
+                Some(starts[at] + u64::from(offset / range.step))
+            }
+            Order::Interleaved(indices) => indices.binary_search(&index).ok().map(|at| at as u64),
+        }
+    }
+
+    /// The memory that it takes, even if no task ever runs.
+    pub fn size_bytes(&self) -> u64 {
+        let order_bytes = match self.order() {
+            Order::Apart(starts) => size_of_val(&starts[..]),
+            Order::Interleaved(indices) => size_of_val(&indices[..]),
+        };
+        (size_of_val(&self.ranges[..]) + order_bytes) as u64
+    }
+
+    fn order(&self) -> &Order {
+        self.order.get_or_init(|| {
+            if self.ranges.is_sorted_by(|a, b| a.last < b.first) {
+                let mut starts = vec![0];
+                self.ranges
+                    .iter()
+                    .for_each(|it| starts.push(starts[starts.len() - 1] + it.count()));
+                return Order::Apart(starts);
+            }
+            let each = |it: &Range| (it.first..=it.last).step_by(it.step as usize);
+            let mut indices = Vec::from_iter(self.ranges.iter().flat_map(each));
+            indices.sort();
+            Order::Interleaved(indices)
+        })
     }
 }
 
@@ -97,13 +142,16 @@ impl FromStr for Array {
         let ranges: Option<Vec<_>> = list.split(',').map(Range::parse).collect();
         let mut ranges = ranges.ok_or(Malformed)?;
         ranges.sort();
-        if let Some(pair) = ranges.windows(2).find(|pair| pair[0].last >= pair[1].first) {
-            return Err(Overlap(pair[1].first));
+        if ranges.len() > MOST_RANGES || ranges.iter().map(Range::count).sum::<u64>() > MOST_TASKS {
+            return Err(TooLarge);
         }
-        let array = Self { ranges, most_running: most_running.transpose()? };
-        (array.count() <= MOST_TASKS && array.ranges.len() <= MOST_RANGES)
-            .then_some(array)
-            .ok_or(TooLarge)
+        let array = Self { ranges, most_running: most_running.transpose()?, order: Arc::default() };
+        if let Order::Interleaved(indices) = array.order()
+            && let Some(pair) = indices.windows(2).find(|pair| pair[0] == pair[1])
+        {
+            return Err(Overlap(pair[0]));
+        }
+        Ok(array)
     }
 }
 
@@ -139,11 +187,20 @@ mod tests {
     }
 
     #[test]
+    fn ranges_may_interleave() {
+        let array: Array = "0-20:10,5,1-7:3".parse().unwrap();
+        let indices = Vec::from_iter((0..).map_while(|position| array.nth(position)));
+        assert_eq!((indices, array.count()), (vec![0, 1, 4, 5, 7, 10, 20], 7));
+        assert_eq!([5, 6].map(|index| array.position(index)), [Some(3), None]);
+    }
+
+    #[test]
     fn a_bad_or_vast_array_is_refused() {
         for text in ["", "5-1", "1-", "-1", "1,,2", "1-9:0", "1-9%0", "1-9%", "a", "4294967296"] {
-            assert_eq!(text.parse::<Array>(), Err(ParseArrayError::Malformed), "{text}");
+            assert_eq!(text.parse::<Array>().err(), Some(ParseArrayError::Malformed), "{text}");
         }
-        assert_eq!("0-5,5-9".parse::<Array>(), Err(ParseArrayError::Overlap(5)));
-        assert_eq!("0-4294967295".parse::<Array>(), Err(ParseArrayError::TooLarge));
+        assert_eq!("0-20:4,3-20:3".parse::<Array>().err(), Some(ParseArrayError::Overlap(12)));
+        assert_eq!("0-5,5-9".parse::<Array>().err(), Some(ParseArrayError::Overlap(5)));
+        assert_eq!("0-4294967295".parse::<Array>().err(), Some(ParseArrayError::TooLarge));
     }
 }

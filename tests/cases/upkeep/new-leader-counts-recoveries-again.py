@@ -4,7 +4,6 @@
 The metrics show the cluster's state (O12), and `tidewater_recoveries_total` is to be watched "for machines that fail". A new leader starts from the
 living nodes' totals. That is a fall, which Prometheus takes for a reset, so it counts all their old recoveries as new. With CONTROL=1 the leader stays.
 """
-# Expected to fail.
 import re
 import ssl
 import time

@@ -34,7 +34,12 @@ pub struct Terms {
 impl Terms {
     /// About what an array's tasks will take of the catalog.
     pub fn task_record_bytes(&self) -> u64 {
-        self.array.as_ref().map_or(0, |array| 64 * array.count())
+        self.record_bytes_with(u64::MAX)
+    }
+
+    /// The same, if no more than so many of them ever have a record.
+    pub fn record_bytes_with(&self, tasks: u64) -> u64 {
+        self.array.as_ref().map_or(0, |array| array.size_bytes() + 64 * array.count().min(tasks))
     }
 }
 

@@ -22,6 +22,18 @@ pub(super) struct Gauges {
     nodes: BTreeMap<NodeId, Reading>,
     samples: VecDeque<(f64, BTreeMap<TenantId, ShareNow>)>,
     counted: Counters,
+    /// Sessions from before this leader, each with the counters of its first report. Earlier leaders showed those.
+    inherited: BTreeMap<SessionId, Option<Counters>>,
+}
+
+impl Gauges {
+    pub fn inherit(&mut self, session: SessionId) {
+        self.inherited.insert(session, None);
+    }
+
+    pub fn hear(&mut self, session: SessionId, counters: Counters) {
+        self.inherited.entry(session).and_modify(|first| _ = first.get_or_insert(counters));
+    }
 }
 
 /// One node's report, as of the last sample.
@@ -46,9 +58,8 @@ impl State {
             let (session, reported_at) = (node.member.session, node.reported_at);
             let last =
                 gauges.nodes.remove(id).filter(|last| last.session == session).unwrap_or_default();
-            if session.is_none() {
-                continue;
-            }
+            let Some(live) = session.filter(|_| node.reports > 0) else { continue };
+            let counted = gauges.inherited.remove(&live).flatten().unwrap_or(last.counters);
             let cpu = node.report.cpu.used.iter().map(|&(tenant, time)| {
                 let spent =
                     time.saturating_sub(last.cpu.get(&tenant).map_or(Duration::ZERO, |it| it.0));
@@ -60,7 +71,7 @@ impl State {
             gauges
                 .nodes
                 .insert(*id, Reading { session, reported_at, counters, cpu: cpu.collect() });
-            gauges.counted.add_growth(&last.counters, &counters);
+            gauges.counted.add_growth(&counted, &counters);
         }
         for share in planner.shares() {
             sample.entry(share.tenant).or_default().entitled_cpus = share.entitled_now_cpus;

@@ -73,6 +73,12 @@ impl JobState {
         u64::from(is_ready) * self.tasks.as_ref().map_or(1, |tasks| tasks.startable())
     }
 
+    /// The tasks that an array had not started when it was stopped have no records.
+    pub fn task_record_bytes(&self) -> u64 {
+        let counts = self.tasks.as_ref().filter(|_| self.is_stopped()).map(|it| it.counts(false));
+        self.submission.terms.record_bytes_with(counts.map_or(u64::MAX, |it| it.total - it.queued))
+    }
+
     pub fn output_bytes(&self) -> u64 {
         self.history.output.iter().map(|segment| segment.len).sum()
     }

@@ -106,6 +106,7 @@ impl State {
                 if let Some(seat) = node.seat() {
                     self.leases.lock().inherit(seat, node.lease);
                     self.ledger.inherit(seat.session, node.member.spec.memory_bytes);
+                    self.gauges.inherit(seat.session);
                     self.directory.open_session(seat);
                     self.sessions.insert(seat.session, id);
                 }

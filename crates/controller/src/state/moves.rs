@@ -41,6 +41,11 @@ impl State {
     ) -> Result<PendingMove> {
         let member = &self.node_named(to)?.member;
         let spec = &self.jobs[&job].submission.job;
+        if self.jobs[&job].history.is_queued {
+            return Err(Error::Refused(format!(
+                "job {job} has not started, so it has no threads to move; see `tidewater jobs`"
+            )));
+        }
         if !member.spec.cpu.meets(spec.cpu) {
             return Err(Error::Refused(format!(
                 "node {to} has another kind of processor than job {job} started on; choose another"

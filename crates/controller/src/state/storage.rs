@@ -198,15 +198,29 @@ impl State {
             .values()
             .filter(|job| counts(job.submission.job.tenant) && job.submission.job.task.is_none());
         let tenants = self.tenants.keys().filter(|&&tenant| counts(tenant));
-        let volumes: u64 =
-            jobs.clone().map(|job| self.volumes.count_of(job.submission.job.id)).sum();
-        jobs.map(|job| {
-            RECORD_BYTES + job.description_bytes + job.submission.terms.task_record_bytes()
-        })
-        .sum::<u64>()
+        jobs.map(|job| RECORD_BYTES + job.description_bytes + job.task_record_bytes()).sum::<u64>()
             + self.stores.record_bytes(&counts)
             + RECORD_BYTES * tenants.map(|&tenant| self.uploads.count_of(tenant)).sum::<u64>()
-            + RECORD_BYTES * volumes
+            + self.volume_record_bytes(&counts)
+    }
+
+    /// A running job's write is judged by volumes alone, so that nothing that is submitted can fail it.
+    pub(super) fn check_volume_records(&self, tenant: TenantId) -> Result<()> {
+        let limit = record_limit(self.volume_record_bytes(|_| true));
+        if self.volume_record_bytes(|owner| owner == tenant) < limit {
+            return Ok(());
+        }
+        Err(Error::Refused(format!(
+            "tenant {}'s large files fill its {} of the catalog; delete ended jobs with `tidewater rm`",
+            self.tenant_name(tenant),
+            Size(limit)
+        )))
+    }
+
+    fn volume_record_bytes(&self, counts: impl Fn(TenantId) -> bool) -> u64 {
+        let jobs = self.jobs.values().map(|it| &it.submission.job);
+        let jobs = jobs.filter(|job| counts(job.tenant) && job.task.is_none());
+        RECORD_BYTES * jobs.map(|job| self.volumes.count_of(job.id)).sum::<u64>()
     }
 }
 

@@ -57,7 +57,7 @@ impl State {
         Ok(match op {
             VolumeOp::Open { bytes, full, failed } => {
                 self.check_storage(tenant, *bytes).map_err(over_quota)?;
-                self.check_records(tenant, 1, 0).map_err(over_quota)?;
+                self.check_volume_records(tenant).map_err(over_quota)?;
                 let replicas = self.place_volume(node, writer, full, failed)?;
                 replicas.map_or(VolumeReply::Later, |it| self.open_volume(writer, it))
             }

@@ -159,9 +159,12 @@ impl State {
         self.review_readiness(id);
         let JobState { history, tasks, .. } = &self.jobs[&id];
         if history.end.is_none() && tasks.as_ref().is_none_or(|it| it.running.is_empty()) {
-            let done = tasks.as_ref().filter(|it| it.counts(false).queued == 0);
-            if let Some(outcome) = history.stopping.clone().or_else(|| done.map(|it| it.outcome()))
-            {
+            let outcome = match (tasks, &history.stopping) {
+                (Some(tasks), None) => (tasks.counts(false).queued == 0).then(|| tasks.outcome()),
+                (Some(tasks), Some(Outcome::Cancelled)) => Some(tasks.outcome_if_cancelled()),
+                (_, stopping) => stopping.clone(),
+            };
+            if let Some(outcome) = outcome {
                 self.record_end(id, outcome);
             }
         }

@@ -152,6 +152,12 @@ impl Tasks {
         Outcome::Failed(Exit { status, reason: Some(reason) })
     }
 
+    /// A cancel hides no failure, and takes nothing from an array whose tasks had all succeeded.
+    pub fn outcome_if_cancelled(&self) -> Outcome {
+        let is_settled = self.failed > 0 || self.succeeded == self.array.count();
+        if is_settled { self.outcome() } else { Outcome::Cancelled }
+    }
+
     fn count(&mut self, index: u32, outcome: &Outcome) {
         match outcome {
             Outcome::Succeeded => self.succeeded += 1,
