@@ -62,6 +62,6 @@ A tuple struct that skips a field on one side is refused, if its lengths then di
 | Check every value that has names, and hash its numbers too | Not built. Each struct would be encoded twice, and a `deserialize_with` that changes a value on purpose would be refused, though the first release took it. |
 | **Check only where the reader's list of names repeats one, or a struct is flattened** | Chosen, with each variant's number in the hash. A one-sided `rename` repeats no name, and serde shows a format no list for an internally tagged enum, so those two remain. |
 
-[A later fix](bugs/value-arrives-as-another.md) closes those two, and finds the flattened variant that writes no field, unless its struct is in serde's buffer.
+[A later fix](bugs/value-arrives-as-another.md) closes those two, and finds most flattened variants that write no field.
 
 **Tests.** `crates/sdk/src/encode/tests.rs` and `nestings.rs`, and `tests/cases/mpi/skipped-variant-becomes-the-next.py`.

@@ -271,6 +271,7 @@ static inline int tw_join(tw_thread child, int64_t *result) {
         if (error) return error;
         unsigned char *message = (unsigned char *)bytes, kind = message[0];
         if (kind == TW_RETURNED_) memcpy(result, message + 1, sizeof *result);
+        if (kind == TW_EXITED_ && message[1]) outcome = TW_CHILD_FAILED;
         if (kind == TW_EXITED_ && outcome != TW_OK) *result = message[1];
         free(bytes);
         if (kind == TW_EXITED_) return outcome;

@@ -75,7 +75,9 @@ pub fn main<T>(real_main: impl FnOnce() -> T) -> T {
 /// fits too. Inside another value serde can hide that, so there an `untagged` enum is an error: give it a tag. The same
 /// goes for tagged variants that are written alike, and for a value that a one-sided `rename` would change. A field with
 /// `skip_deserializing` arrives as its default. In a flattened struct, a `tag` or `untagged` enum, or a struct that reads names
-/// which it does not write, it must be sent as that too.
+/// which it does not write, it must be sent as that too. Let each flattened field write at least one entry, unless it is a map, or
+/// `None` for a struct that needs one. serde cannot say what such a field held: where the SDK can tell, it is an error, and elsewhere
+/// it arrives as the first value that fits.
 ///
 /// ```no_run
 /// fn sum((from, to): (u64, u64)) -> u64 {
@@ -150,22 +152,26 @@ impl<R: DeserializeOwned> JoinHandle<R> {
     }
 
     fn wait(&self) -> Result<R, Error> {
-        let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
+        let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
         let next =
             || leftovers::recv(Port(port::JOIN), Some(self.id), None).map(|(_, message)| message);
-        let first = next()?;
-        let result = match &first[..] {
+        let exited = |status: u8, reason: &[u8]| {
+            Err(Error::Exited { status, reason: (!reason.is_empty()).then(|| text(reason)) })
+        };
+        let result = match &next()?[..] {
             [join::RETURNED, value @ ..] => (self.unpack)(value),
             [join::PANICKED, message @ ..] => Err(Error::Panicked(text(message))),
-            [join::EXITED, status, reason @ ..] => {
-                let reason = (!reason.is_empty()).then(|| text(reason));
-                return Err(Error::Exited { status: *status, reason });
-            }
+            [join::EXITED, status, reason @ ..] => return exited(*status, reason),
             _ => return Err(Error::Encoding("the child wrote to its parent's join port".into())),
         };
         // The status follows the child's output, which so comes before anything printed after this.
-        next()?;
-        result
+        match &next()?[..] {
+            // Its exit handlers, or the delivery of its files, can still fail.
+            [join::EXITED, status @ 1..=255, reason @ ..] if result.is_ok() => {
+                exited(*status, reason)
+            }
+            _ => result,
+        }
     }
 }
 

@@ -233,7 +233,11 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
 
     // A struct that flattens another is written as a map, where a field's name looks like any key.
     fn deserialize_identifier<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
-        self.doubts.has_guessed |= self.cbor.datatype()? == Type::String;
+        match self.cbor.datatype()? {
+            Type::String => self.doubts.has_guessed = true,
+            Type::F64 => super::probe::note(|errors| errors.is_key_passed_on = true),
+            _ => {}
+        }
         self.item(visitor)
     }
 

@@ -17,6 +17,7 @@
 
 mod de;
 mod digest;
+mod flattened;
 #[cfg(test)]
 mod nestings;
 mod probe;
@@ -145,8 +146,18 @@ impl serde::de::Error for Failure {
     }
 
     fn invalid_type(found: Unexpected, expected: &dyn Expected) -> Self {
-        probe::on_invalid_type(found);
+        probe::on_invalid_type(found, expected);
         Self::new(format_args!("invalid type: {found}, expected {expected}"))
+    }
+
+    fn missing_field(field: &'static str) -> Self {
+        probe::note(|errors| errors.missed.extend([field]));
+        Self::new(format_args!("missing field `{field}`"))
+    }
+
+    fn duplicate_field(field: &'static str) -> Self {
+        probe::note(|errors| errors.has_duplicate = true);
+        Self::new(format_args!("duplicate field `{field}`"))
     }
 
     fn invalid_value(found: Unexpected, expected: &dyn Expected) -> Self {

@@ -91,14 +91,62 @@ fn a_variant_that_takes_anything_hides_no_twin() {
 }
 
 #[test]
-fn a_flattened_variant_with_no_field_never_changes_outside_serdes_buffer() {
+fn a_flattened_variant_with_no_field_never_changes() {
     types! {
         #[serde(untagged)]
         enum Mode { Fast {}, Exact {} }
+
+        struct Task { name: String, #[serde(flatten)] mode: Mode }
+
+        #[serde(tag = "kind")]
+        enum Order { Whole(Task), Part { id: u8, #[serde(flatten)] mode: Box<Mode> } }
+
+        #[serde(untagged)]
+        enum Either { Number(u8), Task(Task) }
     }
-    let value = wrapper::Flat { flat: Mode::Exact {} };
-    check(vec![Some((7, value.clone()))], false);
-    check(value, false);
+    let task = || Task { name: "one".into(), mode: Mode::Exact {} };
+    nest_twice(wrapper::Flat { flat: Mode::Exact {} }, false);
+    nest(task(), false);
+    check(wrapper::Flat { flat: task() }, false);
+    nest(Order::Whole(task()), false);
+    nest(Order::Part { id: 1, mode: Box::new(Mode::Exact {}) }, false);
+    check(Either::Task(task()), false);
+}
+
+#[test]
+fn flattened_fields_that_explain_their_silence_arrive() {
+    types! {
+        struct Page { size: u8 }
+
+        #[serde(tag = "kind")]
+        enum Kind { Plain, Sized { size: u8 } }
+    }
+    nest(wrapper::Flat { flat: None::<Page> }, true);
+    nest(wrapper::Flat { flat: Some(Page { size: 1 }) }, true);
+    nest(vec![wrapper::Flat { flat: Some(Page { size: 1 }) }, wrapper::Flat { flat: None }], true);
+    nest(wrapper::Flat { flat: BTreeMap::<String, u8>::new() }, true);
+    nest(wrapper::Flat { flat: Kind::Plain }, true);
+    nest(wrapper::Flat { flat: Kind::Sized { size: 1 } }, true);
+}
+
+/// serde makes the very same calls for these as for a flattened struct with no fields, which is sound.
+#[test]
+#[ignore = "expected to fail"]
+fn known_issue_a_flattened_field_that_writes_nothing_never_changes() {
+    types! {
+        #[serde(untagged)]
+        enum Mode { Fast {}, Exact {} }
+
+        struct Empty {}
+
+        struct Task { id: u8, #[serde(flatten)] mode: Mode }
+
+        struct Both { #[serde(flatten)] mode: Mode, #[serde(flatten)] other: wrapper::Field<u8> }
+    }
+    let inner = Both { mode: Mode::Exact {}, other: wrapper::Field { inner: 1 } };
+    check(wrapper::Internal::Holds { inner }, false);
+    nest(wrapper::Flat { flat: Task { id: 1, mode: Mode::Exact {} } }, false);
+    check(wrapper::Flat { flat: None::<Empty> }, false);
 }
 
 #[test]

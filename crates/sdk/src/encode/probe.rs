@@ -4,12 +4,15 @@
 //! type is one, until no variant fits. So the value is written with one part replaced by an item that no type takes,
 //! and read back. A thread does that once for each *place*: a type, in a field of a variant of a type.
 
+use super::Failure;
+use super::flattened::Question;
 use super::shape::Shape;
+use minicbor::Encoder;
 use serde::de::{Expected, Unexpected};
 use std::any::type_name;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::Hasher;
+use std::hash::{Hash, Hasher};
 use std::mem::{self, ManuallyDrop};
 use std::ops::Range;
 
@@ -28,6 +31,11 @@ thread_local! {
 pub(super) struct Probe {
     /// The places that have been tried.
     cleared: BTreeSet<u64>,
+    answers: BTreeMap<u64, bool>,
+    /// The fields that the last question's reading missed.
+    missed: Vec<&'static str>,
+    /// Where the keys of the open maps of unknown length were written.
+    keys: Vec<Range<usize>>,
     names: BTreeMap<&'static str, BTreeSet<Box<str>>>,
     root: Shape,
     at: Position,
@@ -40,6 +48,10 @@ pub(super) enum Trial {
     Poison,
     /// These bytes are a text that may name a variant.
     Tag(Range<usize>),
+    /// About the map in this place.
+    Question(u64, Question),
+    /// Every question about a map has had a yes.
+    Silence,
 }
 
 /// How far the writing of one part has got.
@@ -47,16 +59,18 @@ pub(super) enum Trial {
 pub(super) struct Position {
     of_type: &'static str,
     is_key: bool,
+    has_tag: bool,
     place: Shape,
     variant: Shape,
     field: Shape,
 }
 
 impl Probe {
-    /// Takes up what this thread has learnt, for a value of type `T`.
-    pub fn resume<T>() -> Self {
+    /// Takes up what this thread has learnt, for a value of this type and variant.
+    pub fn resume<T>(value: &T) -> Self {
         let mut root = Shape::default();
         root.add_type::<T>();
+        mem::discriminant(value).hash(&mut root);
         Self { root, ..KEPT.with(|kept| kept.take()) }
     }
 
@@ -82,9 +96,39 @@ impl Probe {
         is_due
     }
 
-    /// Whether the map that ends here gets [`POISON_KEY`].
-    pub fn poisons_map(&mut self) -> bool {
-        self.begin(self.at.variant, Trial::Poison)
+    pub fn on_key(&mut self, bytes: Range<usize>) {
+        self.keys.push(bytes);
+    }
+
+    /// Adds a trial's entries, if one is due, to a map that may be a struct with flattened fields.
+    pub fn end_map(&mut self, len: usize, cbor: &mut Encoder<Vec<u8>>) -> Result<(), Failure> {
+        let keys = self.keys.split_off(self.keys.len() - len);
+        if self.trial.is_some() {
+            return Ok(());
+        } else if self.begin(self.at.variant, Trial::Poison) {
+            return Ok(cbor.f64(POISON_KEY)?.null()?.ok()?);
+        }
+        let keys = keys.into_iter().map(|key| &cbor.writer()[key]);
+        self.trial = Question::all(self.at.has_tag, keys)
+            .find_map(|question| {
+                let mut place = self.at.variant;
+                question.hash(&mut place);
+                match self.answers.get(&place.finish()) {
+                    Some(true) => None,
+                    Some(false) => Some(None),
+                    None => Some(Some(Trial::Question(place.finish(), question))),
+                }
+            })
+            .unwrap_or(Some(Trial::Silence));
+        match &self.trial {
+            Some(Trial::Question(_, question)) => question.write(&self.missed, cbor),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn on_answer(&mut self, place: u64, answer: bool, errors: Errors) {
+        self.answers.insert(place, answer);
+        self.missed = Vec::from_iter(errors.missed);
     }
 
     /// Begins a part, and returns what [`Self::leave`] needs. `None`: it is the one to replace.
@@ -98,7 +142,7 @@ impl Probe {
             return None;
         }
         let inner =
-            Position { of_type: type_name::<T>(), is_key, place, variant, field: Shape::default() };
+            Position { of_type: type_name::<T>(), is_key, place, variant, ..Position::default() };
         Some(mem::replace(&mut self.at, inner))
     }
 
@@ -110,6 +154,7 @@ impl Probe {
             if is_key {
                 self.on_field(text.as_bytes())
             } else {
+                self.at.has_tag = true;
                 place.add_name(&text);
                 self.begin(place, Trial::Tag(bytes));
                 self.on_variant(&text)
@@ -142,6 +187,12 @@ pub(super) struct Errors {
     pub verdicts: Vec<Box<str>>,
     /// An enum has no variant of the number that it was given.
     pub is_out_of_range: bool,
+    /// A struct has read [`POISON_KEY`] straight from the message.
+    pub is_key_passed_on: bool,
+    /// serde's buffer has refused it as a field's name.
+    pub is_key_no_field: bool,
+    pub has_duplicate: bool,
+    pub missed: BTreeSet<&'static str>,
 }
 
 pub(super) fn watch<T>(read: impl FnOnce() -> T) -> (T, Errors) {
@@ -149,7 +200,7 @@ pub(super) fn watch<T>(read: impl FnOnce() -> T) -> (T, Errors) {
     (read(), ERRORS.with(|errors| errors.take()).unwrap_or_default())
 }
 
-fn note(change: impl FnOnce(&mut Errors)) {
+pub(super) fn note(change: impl FnOnce(&mut Errors)) {
     ERRORS.with(|errors| errors.borrow_mut().as_mut().map(change));
 }
 
@@ -157,10 +208,13 @@ pub(super) fn on_error<T>(why: &str) {
     note(|errors| errors.verdicts.extend((type_name::<T>() == "&str").then(|| why.into())));
 }
 
-pub(super) fn on_invalid_type(found: Unexpected) {
+pub(super) fn on_invalid_type(found: Unexpected, expected: &dyn Expected) {
     note(|errors| {
         errors.refused_values += usize::from(found == Unexpected::NewtypeStruct);
-        errors.refused_keys += usize::from(found == Unexpected::Float(POISON_KEY));
+        if found == Unexpected::Float(POISON_KEY) {
+            errors.refused_keys += 1;
+            errors.is_key_no_field |= expected.to_string() == "field identifier";
+        }
     });
 }
 

@@ -3,7 +3,7 @@
 //! The format calls itself human-readable, as serde's buffer for flattened fields and tagged enums always does.
 //! Otherwise a type such as `IpAddr` would be written in one form and read in the other.
 
-use super::probe::{POISON_KEY, Probe};
+use super::probe::Probe;
 use super::shape::Shape;
 use super::{
     CHAR, Failure, I128, NAME, PACKED_F32, PACKED_F64, PACKED_U8, POISON, SKIPPED, SOME, U128,
@@ -375,6 +375,17 @@ impl<'a> Parts<'a> {
         self.begin_member(value).map(|()| self.count_member())
     }
 
+    fn key(&mut self, key: &(impl Serialize + ?Sized)) -> Done {
+        let start = self.writer.cbor.writer().len();
+        self.begin_member(key)?;
+        if self.may_flatten
+            && let Some(probe) = &mut self.writer.probe
+        {
+            probe.on_key(start..self.writer.cbor.writer().len());
+        }
+        Ok(())
+    }
+
     fn end_member(&mut self, value: &(impl Serialize + ?Sized)) -> Done {
         self.writer.value(value).map(|()| self.count_member())
     }
@@ -398,8 +409,8 @@ impl<'a> Parts<'a> {
     #[inline]
     fn finish(self) -> Done {
         let Self { writer, len, written, run, may_flatten, outer, members } = self;
-        if may_flatten && writer.probe.as_mut().is_some_and(Probe::poisons_map) {
-            writer.cbor.f64(POISON_KEY)?.null()?;
+        if may_flatten && let Some(probe) = &mut writer.probe {
+            probe.end_map(written, &mut writer.cbor)?;
         }
         let fields = mem::replace(&mut writer.shape, outer).finish();
         writer.shape.write_u64(fields.wrapping_add(members));
@@ -441,6 +452,6 @@ parts!(SerializeSeq: serialize_element() = member);
 parts!(SerializeTuple: serialize_element() = element);
 parts!(SerializeTupleStruct: serialize_field() = unnamed_field);
 parts!(SerializeTupleVariant: serialize_field() = unnamed_field);
-parts!(SerializeMap: serialize_key() = begin_member, serialize_value() = end_member);
+parts!(SerializeMap: serialize_key() = key, serialize_value() = end_member);
 parts!(SerializeStruct: serialize_field(name) = field; skip_field);
 parts!(SerializeStructVariant: serialize_field(name) = field; skip_field);

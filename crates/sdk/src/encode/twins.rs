@@ -19,7 +19,7 @@ pub(super) fn doubt<T: Serialize + DeserializeOwned>(
     let may_root_retry = is_enum::<T>()
         && is_root_buffered
         && probe::watch(|| drop(de::take::<T>(&poison))).1.refused_values > 1;
-    let mut probe = Probe::resume::<T>();
+    let mut probe = Probe::resume(value);
     loop {
         let bytes = ser::poison(value, &mut probe)?;
         let doubt = match probe.take_trial() {
@@ -30,6 +30,16 @@ pub(super) fn doubt<T: Serialize + DeserializeOwned>(
                 "two variants of a tagged enum are written alike; give each a name of its own"
                     .into()
             }),
+            Some(Trial::Question(place, question)) => {
+                let (was_read, errors) = probe::watch(|| de::take::<T>(&bytes).is_ok());
+                probe.on_answer(place, question.answer(was_read, &errors), errors);
+                None
+            }
+            Some(Trial::Silence) => Some(
+                "a struct's flattened fields wrote nothing, and inside a `tag` or `untagged` enum or another \
+                 flattened field that can hide a variant; let them write a field, or do not flatten them"
+                    .into(),
+            ),
             None => {
                 probe.keep();
                 return Ok(None);
