@@ -6,6 +6,7 @@
 
 mod flow;
 mod overflow;
+mod parting;
 mod progress;
 mod stall;
 
@@ -13,7 +14,7 @@ use crate::buffer::{Buffer, Cursor};
 use crate::communicator::Group;
 use crate::constants::{MPI_ANY_SOURCE, MPI_ANY_TAG, MPI_PROC_NULL};
 use crate::table::{Global, Table};
-use crate::wire::{self, Envelope, Serial, Wire};
+use crate::wire::{self, Envelope, Parting, Serial, Wire};
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 use core::time::Duration;
@@ -30,6 +31,7 @@ pub static ENGINE: Global<Engine> = Global::new(Engine {
     pulled_ranks: 0,
     duties: Duties::new(),
     polls: Polls::new(),
+    parting: None,
     links_synchronous_sends: false,
     links_cancel: false,
 });
@@ -142,6 +144,8 @@ pub struct Engine {
     pulled_ranks: usize,
     duties: Duties,
     polls: Polls,
+    /// Set once this rank is leaving.
+    parting: Option<Parting>,
     /// Any rank may be waiting for a posted receive here, however short.
     pub links_synchronous_sends: bool,
     /// With synchronous sends, any rank may be waiting to hear that one was cancelled.

@@ -13,6 +13,8 @@ unsafe extern "C" {
     fn write(descriptor: c_int, bytes: *const u8, len: usize) -> isize;
     fn clock_gettime(clock: c_int, time: *mut [i64; 2]) -> c_int;
     safe fn mallopt(parameter: c_int, value: c_int) -> c_int;
+    pub safe fn getpid() -> c_int;
+    pub safe fn on_exit(handler: extern "C" fn(c_int, usize), argument: usize) -> c_int;
     pub safe fn pthread_self() -> usize;
     pub safe fn malloc(len: usize) -> *mut c_void;
     pub fn free(block: *mut c_void);
@@ -33,15 +35,18 @@ pub(crate) use fatal;
 /// Fails the rank, and so its whole job, even if a script has started this process.
 pub fn abort(status: c_int, message: Arguments) -> ! {
     let line = format!("{} on rank {}: {message}\n", CALL.with(|call| *call), crate::wire::me());
-    // SAFETY: a null stream means all of them, and `write` reads only the line.
-    unsafe {
-        fflush(core::ptr::null_mut());
-        write(2, line.as_ptr(), line.len());
-    }
+    flush();
+    // SAFETY: `write` reads only the line.
+    unsafe { write(2, line.as_ptr(), line.len()) };
     (0..TURNS_FOR_FILTERS).for_each(|_| give_way());
     // An error may also come before `MPI_Init`, or after `MPI_Finalize`.
     crate::wire::begin_run();
     _exit(if status as u8 == 0 { 1 } else { status })
+}
+
+pub fn flush() {
+    // SAFETY: a null stream means all of them.
+    unsafe { fflush(core::ptr::null_mut()) };
 }
 
 /// A solver that frees its work arrays in every step would fault them in again in the next. So

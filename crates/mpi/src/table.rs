@@ -20,6 +20,11 @@ impl<T> Global<T> {
     pub fn with<R>(&self, change: impl FnOnce(&mut T) -> R) -> R {
         change(&mut self.0.borrow_mut())
     }
+
+    /// True in a signal's handler, or another OS thread, while a call is under way.
+    pub fn is_in_use(&self) -> bool {
+        self.0.try_borrow_mut().is_err()
+    }
 }
 
 pub struct Table<T> {

@@ -81,6 +81,20 @@ pub enum Frame {
         serial: Serial,
         upto: usize,
     },
+    /// The sender wants to hear when its receiver leaves.
+    Watch,
+    /// The sender will start no more sends or receives.
+    Farewell(Parting),
+    /// A step of the barrier in which ranks leave.
+    LastBarrier,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Parting {
+    /// The program is ending without `MPI_Finalize`.
+    pub is_exiting: bool,
+    /// Some of its receives are pending, so an offer may yet be asked for.
+    pub has_receives: bool,
 }
 
 /// Follows the waits from a blocked send, to learn whether they lead back to it.
@@ -111,6 +125,9 @@ impl Frame {
             }
             Self::Stalled { serial } => (8, [serial, 0, 0, 0]),
             Self::Room { serial, upto } => (9, [serial, upto as u64, 0, 0]),
+            Self::Watch => (10, [0; 4]),
+            Self::Farewell(it) => (11, [0, it.is_exiting.into(), it.has_receives.into(), 0]),
+            Self::LastBarrier => (12, [0; 4]),
         };
         [run() | (credit_bytes as u64) << 16 | u64::from(deadlock_bits) << 8 | kind, a, b, c, d]
     }
@@ -127,6 +144,9 @@ impl Frame {
             6 => Self::Cancelled { serial },
             8 => Self::Stalled { serial },
             9 => Self::Room { serial, upto: b as usize },
+            10 => Self::Watch,
+            11 => Self::Farewell(Parting { is_exiting: b != 0, has_receives: c != 0 }),
+            12 => Self::LastBarrier,
             _ => {
                 let via = (c > 0).then_some(c);
                 Self::Chase(Chase { origin: (b as u32, serial), via, hops: d as u32 })

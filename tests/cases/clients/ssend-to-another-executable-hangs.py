@@ -4,7 +4,6 @@
 The master makes an MPI_Ssend whose receive is posted. The listed calls work, and so does execve (S10, N15), and Open MPI
 finishes at once. Here the job hangs, and shows as running. CONTROL=1 gives the worker an MPI_Ssend too, which it never calls.
 """
-# Expected to fail.
 import os
 
 from rig import SCRATCH, Cluster, build, verdict

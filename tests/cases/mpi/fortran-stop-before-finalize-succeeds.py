@@ -4,7 +4,6 @@
 Open MPI fails such a run with status 1. Here every MPI error is fatal (S11), and MPI.md lists no such difference.
 Instead the job succeeds, so a job with `--after` runs (Q3). With CONTROL=1 the ranks use `STOP 1`.
 """
-# Expected to fail.
 
 import os
 from pathlib import Path

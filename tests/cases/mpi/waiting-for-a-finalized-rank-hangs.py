@@ -4,7 +4,6 @@
 Waiting for a rank that has ended is an error, and not a hang (S11), and a job that waits says why (C9).
 Instead the job stands still, and is shown as running with no reason. With CONTROL=1 rank 1 omits `MPI_Finalize`.
 """
-# Expected to fail.
 
 import os
 from pathlib import Path

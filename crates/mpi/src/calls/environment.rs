@@ -32,6 +32,34 @@ pub unsafe fn put_string(text: &str, into: *mut char, len: *mut int) {
     put(len, text.len() as int);
 }
 
+/// Ranks may run different executables, and each must answer the calls that any of them links.
+fn share_linked_calls() {
+    let own = ENGINE.with(|it| u64::from(it.links_synchronous_sends) << u8::from(it.links_cancel));
+    let most = Communicator::get(MPI_COMM_WORLD).highest(own);
+    ENGINE.with(|it| (it.links_synchronous_sends, it.links_cancel) = (most > 0, most > 1));
+}
+
+/// A rank that exits with 0 and no `MPI_Finalize` fails its job. But it first waits for the others, so that their
+/// work is not cut short, and so that one which needs it can name its call. Any exit handler may still finalize.
+fn leave_at_exit() {
+    static IS_QUITTING: Global<bool> = Global::new(false);
+    extern "C" fn note_status(status: int, pid: usize) {
+        IS_QUITTING.with(|it| *it = status == 0 && pid == process::getpid() as usize);
+    }
+    extern "C" fn leave() {
+        let is_running = STAGE.with(|stage| *stage == Stage::Running);
+        if is_running && IS_QUITTING.with(|it| *it) && !ENGINE.is_in_use() {
+            process::CALL.with(|call| *call = "exit");
+            process::flush();
+            ENGINE.with(|engine| engine.leave(true));
+        }
+    }
+    #[used]
+    #[unsafe(link_section = ".fini_array.00000")]
+    static LAST_OF_ALL: extern "C" fn() = leave;
+    process::on_exit(note_status, process::getpid() as usize);
+}
+
 calls! {
     fn MPI_Init(_argc: *mut int, _argv: *mut *mut *mut char) {
         if STAGE.with(|stage| core::mem::replace(stage, Stage::Running)) != Stage::Before {
@@ -43,6 +71,8 @@ calls! {
         crate::process::keep_freed_memory();
         MAIN_THREAD.with(|main| *main = process::pthread_self());
         Communicator::start();
+        share_linked_calls();
+        leave_at_exit();
     }
 
     fn MPI_Init_thread(
@@ -67,7 +97,10 @@ calls! {
 
     /// A barrier, so that a rank which then fails does not cut short another's work.
     fn MPI_Finalize as mpi_finalize_() {
-        Communicator::get(MPI_COMM_WORLD).highest(0);
+        if STAGE.with(|stage| *stage != Stage::Running) {
+            fatal!("it may be called only once, after MPI_Init");
+        }
+        ENGINE.with(|engine| engine.leave(false));
         wire::end_run();
         STAGE.with(|stage| *stage = Stage::Finalized);
     }

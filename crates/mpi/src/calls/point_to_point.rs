@@ -114,7 +114,16 @@ calls! {
         MPI_Isend(buf, count, datatype, dest, tag, comm, request);
     }
 
-    /// `synchronous.c` makes `MPI_Issend` and `MPI_Ssend` of this.
+    /// `synchronous.c` makes `MPI_Ssend` of this.
+    fn tidewater_mpi_ssend as tidewater_mpi_ssend_(
+        buf: *const void, count: int, datatype: MPI_Datatype, dest: int, tag: int, comm: MPI_Comm,
+    ) {
+        crate::process::CALL.with(|call| *call = "MPI_Ssend");
+        let buffer = Buffer::new(buf, count, datatype);
+        finish(begin(transfer(Mode::Synchronous, buffer, dest, tag, comm)));
+    }
+
+    /// `synchronous.c` makes `MPI_Issend` of this.
     fn tidewater_mpi_issend as tidewater_mpi_issend_(
         buf: *const void, count: int, datatype: MPI_Datatype, dest: int, tag: int, comm: MPI_Comm,
         request: *mut MPI_Request,

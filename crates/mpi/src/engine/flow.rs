@@ -14,6 +14,7 @@
 //! the messages are. Only [`super::stall`] and [`super::overflow`] widen that.
 
 use super::overflow::Overflow;
+use super::parting::Watch;
 use super::{Engine, Mode, Payload, Status, Transfer, Unexpected};
 use crate::buffer::Cursor;
 use crate::wire::{self, Arrival, Chase, Frame, Serial};
@@ -68,6 +69,7 @@ pub struct Link {
     pub early: BTreeMap<Serial, Vec<u8>>,
     pub overflow: Overflow,
 
+    pub watch: Watch,
     pub has_ended: bool,
 }
 
@@ -77,6 +79,7 @@ pub struct Send {
     pub len: usize,
     sent_bytes: usize,
     pub is_matched: bool,
+    pub is_withdrawn: bool,
     /// When a call first found it stalled, and how long it had been so at its last chase, in seconds.
     pub stalled_at: Option<Duration>,
     pub chased_after: Duration,
@@ -167,6 +170,7 @@ impl Engine {
             stalled_at,
             chased_after,
             is_reported: false,
+            is_withdrawn: false,
         };
         self.link(to).sends.insert(serial, send);
         self.link(to).queued.extend(needs_window.then_some(serial));
@@ -238,6 +242,9 @@ impl Engine {
                 self.note_stalled(sender, serial)
             }
             Frame::Room { serial, upto } => self.send_parts(sender, serial, upto),
+            Frame::Watch => self.on_watch(sender),
+            Frame::Farewell(parting) => self.on_farewell(sender, parting),
+            Frame::LastBarrier => self.link(sender).watch.has_passed = true,
             Frame::Credit | Frame::Chase(_) => {}
         }
         if credit_bytes > 0 {
@@ -286,6 +293,7 @@ impl Engine {
     /// Asks the receiver to forget an offer. The send goes on if that has been matched.
     pub(super) fn withdraw(&mut self, to: u32, serial: Serial) {
         if to != wire::me() {
+            self.link(to).send(serial).is_withdrawn = true;
             self.post(to, Frame::Cancel { serial }, &[]);
         } else if let Some(at) = self.find_offer(to, serial) {
             self.unexpected.remove(at);

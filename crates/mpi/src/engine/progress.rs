@@ -137,11 +137,16 @@ impl Engine {
         if !goal.waits {
             return self.poll(goal);
         }
+        let only_rank = self.only_rank(goal);
+        if only_rank.is_some_and(|rank| self.has_left(rank, goal)) {
+            return self.call_the_roll(goal);
+        }
         let has_unmatched_send = goal.requests.iter().any(|&it| self.unmatched_send(it).is_some());
-        // A chase may come from anyone.
+        // A chase or a watch may come from anyone.
         let hears_all = (has_unmatched_send && goal.waited > Duration::ZERO)
+            || self.parting.is_some()
             || (self.links_synchronous_sends && self.links_cancel);
-        let from = self.only_rank(goal).filter(|&rank| {
+        let from = only_rank.filter(|&rank| {
             rank == wire::me() || !hears_all && self.duties.bytes_beyond(rank) <= UNATTENDED_BYTES
         });
         let first = has_unmatched_send.then_some(FIRST_CHECK);

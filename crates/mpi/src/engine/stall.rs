@@ -191,7 +191,7 @@ impl Engine {
                 return false;
             }
             for rank in ranks.into_iter().filter(|&rank| rank != me) {
-                if !self.link(rank).has_ended {
+                if !self.link(rank).has_ended && !self.has_left(rank, goal) {
                     match self.wire.next(Some(rank), Some(patience)) {
                         Ok(arrival) => {
                             self.take_in(arrival);

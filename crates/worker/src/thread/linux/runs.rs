@@ -1,6 +1,6 @@
 //! A *run* is a stretch in which one process works with the other ranks, as from `MPI_Init` to `MPI_Finalize`.
 //!
-//! Invariant: a script cannot hide that a run was cut short, since the thread fails with that process.
+//! Invariant: a run that is cut short fails its thread, whatever its status, and whatever a script does next.
 
 use crate::thread::Thread;
 use serde::{Deserialize, Serialize};
@@ -27,11 +27,12 @@ impl Thread {
         self.runs.open.remove(&self.system.processes.running.number);
     }
 
-    /// How the thread ends, if the running process is not its first and ends so in the middle of a run.
+    /// How the thread ends, if the running process ends so in the middle of a run.
     pub(super) fn exit_in_a_run(&mut self, exit: &Exit) -> Option<Exit> {
         let number = self.system.processes.running.number;
-        (number != 0 && self.runs.open.contains(&number)).then_some(())?;
-        let program = self.executable.clone().unwrap_or_else(|| "a process".into());
+        let fails_anyway = number == 0 && exit.status != 0;
+        (!fails_anyway && self.runs.open.contains(&number)).then_some(())?;
+        let program = self.executable.clone().unwrap_or_else(|| "the program".into());
         self.notice("run", || {
             format!("{program} ended before MPI_Finalize, which fails the thread")
         });
