@@ -114,6 +114,7 @@ struct Trailer<
     launches: linux::Launches,
     #[serde(default)]
     runs: linux::Runs,
+    #[serde(default)]
     additions: A,
 }
 
