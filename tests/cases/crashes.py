@@ -4,13 +4,10 @@ import re
 
 PANIC = re.compile(r"^.*panicked at .*\n?.*", re.MULTILINE)
 WORKER_CRASH = re.compile(r"^.*the worker of job \w+ crashed.*", re.MULTILINE)
-# A worker ends on purpose, with these words, when a disk has damaged one of its files.
-DAMAGE = ["the disk has damaged its copy of one of the job\\'s files"]
 
 
 def crashes_in(logs, workers_may_crash=False):
     """A line for each crash in these members' logs."""
     signs = [PANIC] if workers_may_crash else [PANIC, WORKER_CRASH]
     texts = {log: log.read_text(errors="replace") for log in logs if log.is_file()}
-    return [f"{log.stem}: {' '.join(found.split())}" for sign in signs for log, text in texts.items() for found in sign.findall(text)
-            if not any(words in found for words in DAMAGE)]
+    return [f"{log.stem}: {' '.join(found.split())}" for sign in signs for log, text in texts.items() for found in sign.findall(text)]

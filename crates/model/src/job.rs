@@ -74,6 +74,8 @@ pub struct Job {
     pub task: Option<Task>,
     /// The memory that each thread is told its machine has. The first release set none.
     pub machine_bytes: Option<u64>,
+    /// The storage that its tenant had left when it was admitted, if that has a limit.
+    pub storage_bytes: Option<u64>,
 }
 
 impl Job {

@@ -154,5 +154,6 @@ fn job(tenant: u32) -> Job {
         behaviour: Behaviour::CURRENT,
         task: None,
         machine_bytes: None,
+        storage_bytes: None,
     }
 }

@@ -35,7 +35,7 @@ const COLLAPSE_TRIES: usize = 4;
 pub struct FileCache {
     pub memory: File,
     pub layout: Layout,
-    page: &'static SharedPage,
+    pub page: &'static SharedPage,
     guard: Guard,
     /// Other processes have it too. They could not tell which spans to free whole, so none is given a huge page.
     is_shared: bool,

@@ -323,7 +323,7 @@ impl Inputs {
 
     /// If the part is damaged the worker dies. Its node then fetches the file again, and the threads are restored.
     pub fn copy_or_die(&self, part: &[u8], target: &mut [u8]) {
-        self.copy_checked(part, target).unwrap_or_else(|damaged| panic!("{damaged}"));
+        self.copy_checked(part, target).unwrap_or_else(|it| self.mapped.die_of(it));
     }
 
     /// The whole pages that the input is mapped at.

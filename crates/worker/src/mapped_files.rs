@@ -129,12 +129,18 @@ impl Mapped {
             if !kept.contains(&block) {
                 copy.resize(BLOCK_BYTES, 0);
                 let nth = (block - file.range.start) as usize / BLOCK_BYTES;
-                let len = file.copy_block(nth, &mut copy).unwrap_or_else(|it| panic!("{it}"));
+                let len = file.copy_block(nth, &mut copy).unwrap_or_else(|it| self.die_of(it));
                 self.cache.keep(block, &copy[..len])?;
                 kept.insert(block);
             }
         }
         Ok(())
+    }
+
+    /// Ends the worker, and tells its node why.
+    pub fn die_of(&self, damaged: Damaged) -> ! {
+        self.cache.page.has_found_damage.store(true, std::sync::atomic::Ordering::SeqCst);
+        crate::runtime::die(&damaged)
     }
 
     /// The last file that begins at or before `address`.
@@ -184,7 +190,7 @@ impl Mapped {
             self.note_read(block);
             let (nth, mut copy) =
                 ((block - file.range.start) as usize / BLOCK_BYTES, [0; BLOCK_BYTES]);
-            let len = file.copy_block(nth, &mut copy).unwrap_or_else(|damaged| panic!("{damaged}"));
+            let len = file.copy_block(nth, &mut copy).unwrap_or_else(|it| self.die_of(it));
             let pages = &copy[..len.next_multiple_of(PAGE_BYTES as usize)];
             self.cache
                 .insert(block, pages)

@@ -27,6 +27,8 @@ pub struct Fields {
     pub is_contended: AtomicBool,
     /// The worker is exiting because the kernel refused it a runner.
     pub lacks_runners: AtomicBool,
+    /// It is exiting because the disk has damaged one of its job's files.
+    pub has_found_damage: AtomicBool,
     /// It knows that its program has no instruction that reads the time stamp counter.
     pub spares_counter: AtomicBool,
     /// Counts changes of the limits. Runners that are held back sleep on it.

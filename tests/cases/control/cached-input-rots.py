@@ -6,7 +6,6 @@ import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().par
 program = build(Path(__file__).with_name("jobs.c"))
 data = SCRATCH / "data.bin"
 data.write_bytes(bytes([2]) * 1_000_003)
-Cluster.workers_may_crash = True  # One that finds a damaged file ends itself.
 with Cluster(nodes=2) as cluster:
     def check(when):
         status, out, err = cluster.call("run", "--input", data, program, "--", "sum", "data.bin")

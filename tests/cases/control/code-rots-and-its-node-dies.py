@@ -3,7 +3,6 @@
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("constant-table.c"))
-Cluster.workers_may_crash = True  # One that finds a damaged file ends itself.
 with Cluster(nodes=3) as cluster:
     time.sleep(15)  # A node reads its files back most often just after it starts.
     job = cluster.detach("--checkpoint-every", "1s", program)

@@ -5,7 +5,6 @@ import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().par
 program = build(Path(__file__).with_name("late-sum.c"))
 data = SCRATCH / "data.bin"
 data.write_bytes(bytes([2]) * 1_000_003)
-Cluster.workers_may_crash = True  # One that finds a damaged file ends itself.
 with Cluster(nodes=3) as cluster:
     time.sleep(15)  # A node reads its files back most often just after it starts.
     job = cluster.detach("--input", data, "--checkpoint-every", "1s", program, "--", 8)

@@ -9,7 +9,6 @@ data = SCRATCH / "data.bin"
 data.write_bytes(bytes([2]) * 1_000_003)
 cluster = Cluster(nodes=2)
 cluster.wrappers = dict.fromkeys(cluster.nodes, WITHOUT_USERFAULTFD)
-Cluster.workers_may_crash = True  # One that finds a damaged file ends itself.
 with cluster:
     def start_on_damage(*words, comes=False):
         job = cluster.detach("--input", data, program, "--", *words)

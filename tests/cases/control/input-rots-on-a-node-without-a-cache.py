@@ -8,7 +8,6 @@ data = SCRATCH / "data.bin"
 data.write_bytes(bytes([2]) * 1_000_003)
 cluster = Cluster(nodes=3)
 cluster.wrappers = dict.fromkeys(cluster.nodes, ["prlimit", f"--fsize={1 << 40}", *WITHOUT_USERFAULTFD])
-Cluster.workers_may_crash = True  # One that finds a damaged file ends itself.
 with cluster:
     def start_on_damage(file, *words):
         job, sound = cluster.detach("--checkpoint-every", "1s", *words), file.read_bytes()

@@ -5,7 +5,6 @@ It uses no instruction that cannot be logged. Its worker is killed once.
 The thread should be restored, and the job should succeed (F1, F9). Instead the replay prints other bytes, and the job is failed.
 The loader saves the vector registers on the stack at a function's first call, and what it stores depends on whether the worker's tick
 had interrupted the thread. With CONTROL=1 the program is linked with `-z now`, so the loader saves nothing."""
-# Expected to fail.
 import os
 import signal
 import subprocess

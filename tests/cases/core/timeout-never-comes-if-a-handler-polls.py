@@ -3,7 +3,6 @@
 
 The receive should time out after about 4 s (N15). Instead it never does.
 With CONTROL=1 the handler does not look for a message."""
-# Expected to fail.
 import os
 from pathlib import Path
 

@@ -3,7 +3,6 @@
 
 As a job the request fails with EINVAL and no notice. The child runs on, and so the job never ends. Promises N20 and N15.
 """
-# Expected to fail.
 from as_job import compile_c, run
 from rig import verdict
 

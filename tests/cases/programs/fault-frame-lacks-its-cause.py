@@ -3,7 +3,6 @@
 
 Linux gives 14 and the bit for a write. A job gives zeros, so the program takes its own write barrier for a crash. Promise N15.
 """
-# Expected to fail.
 from as_job import compile_c, run
 from rig import verdict
 

@@ -3,7 +3,6 @@
 
 `statvfs` reports the free memory, so the check says no, though such a file can be written. Promise N10.
 """
-# Expected to fail.
 from as_job import PYTHON, run, write
 from rig import verdict
 

@@ -5,7 +5,6 @@ On one core of Linux the pipeline takes a tenth of a second. As a job, it gets o
 searches, and theirs grow by a quarter each time, up to five minutes. So it would take many hours, and `timeout` kills it.
 PROGRAMS.md allows such turns only "if the others only compute too". Promises N15 and N16.
 """
-# Expected to fail.
 import os
 
 from as_job import CONTROL, run, shipping

@@ -4,7 +4,6 @@
 Linux gives the signal to the first thread, which waits for it. A job picks the idle one, which ignores it, so the wait
 times out, or never ends if it has no timeout. Promise N15.
 """
-# Expected to fail.
 from as_job import PYTHON, run, write
 from rig import verdict
 

@@ -7,7 +7,6 @@ program, library = gcc("reads-in-halves.c", "program"), gcc("plugin.c", "lib/lar
 size = library.write_bytes(library.read_bytes() + b"\1" * (24 << 20))
 wanted = native(program, library)
 with mixed_cluster(cpus=1) as cluster:
-    cluster.workers_may_crash = True  # One that finds a damaged file ends itself.
     for node in "node0", "node3":
         job = cluster.detach("--image", "lib", program, "--", library)
         assert until(lambda job=job: cluster.call("logs", job)[1], 60)

@@ -89,6 +89,8 @@ struct StoredSubmission {
     serial: u64,
     #[serde(default)]
     has_remote_inputs: bool,
+    #[serde(default)]
+    storage_bytes: Option<u64>,
 }
 
 impl From<Submission> for StoredSubmission {
@@ -106,6 +108,7 @@ impl From<Submission> for StoredSubmission {
             behaviour,
             task,
             machine_bytes,
+            storage_bytes,
         } = job;
         let JobSpec {
             name,
@@ -143,6 +146,7 @@ impl From<Submission> for StoredSubmission {
             nodes,
             task,
             machine_bytes,
+            storage_bytes,
             label,
             array,
             time_limit,
@@ -169,7 +173,16 @@ impl From<StoredSubmission> for Submission {
         };
         let StoredSubmission { id, tenant, seed, cpu, birth_bytes, home_bytes, behaviour, .. } =
             stored;
-        let StoredSubmission { task, machine_bytes, label, array, time_limit, serial, .. } = stored;
+        let StoredSubmission {
+            task,
+            machine_bytes,
+            storage_bytes,
+            label,
+            array,
+            time_limit,
+            serial,
+            ..
+        } = stored;
         let job = Job {
             id,
             tenant,
@@ -181,6 +194,7 @@ impl From<StoredSubmission> for Submission {
             behaviour,
             task,
             machine_bytes,
+            storage_bytes,
         };
         let StoredSubmission { key, tenant_name, submitted_at, nodes, .. } = stored;
         let terms = Terms { label, array, time_limit };

@@ -133,6 +133,9 @@ impl State {
             behaviour: Behaviour::CURRENT,
             task: None,
             machine_bytes: Some(self.machine_bytes(spec, quota).max(birth_bytes)),
+            storage_bytes: self
+                .storage_limit(tenant)
+                .map(|it| it.saturating_sub(self.storage_bytes(tenant))),
         };
         Ok(Submission {
             job,

@@ -17,7 +17,7 @@ use std::collections::HashMap;
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tidewater_model::{Digest, Job};
+use tidewater_model::{Digest, Job, JobId};
 use tidewater_protocol::wire::control::{Reply, Request};
 use tidewater_protocol::wire::peer;
 use tidewater_storage::Blobs;
@@ -54,6 +54,8 @@ pub struct Library {
     /// Each blob, and when it was last seen in use.
     loans: Mutex<HashMap<Digest, (Loan, Instant)>>,
     found_damage_at: Arc<Mutex<Option<Instant>>>,
+    /// When each job's worker was last believed about damage.
+    claims: Mutex<HashMap<JobId, Instant>>,
 }
 
 /// A job's files, which stay on disk for as long as this is held.
@@ -78,17 +80,31 @@ impl Library {
             .unwrap_or_default()
             .into_iter()
             .map(|digest| (digest, (Loan::default(), Instant::now())));
-        Self { loans: Mutex::new(found.collect()), blobs, disk, found_damage_at: Arc::default() }
+        Self {
+            loans: Mutex::new(found.collect()),
+            blobs,
+            disk,
+            found_damage_at: Arc::default(),
+            claims: Mutex::default(),
+        }
     }
 
     pub fn has_found_damage_lately(&self) -> bool {
         self.found_damage_at.lock().is_some_and(|at| at.elapsed() < SUSPECTED_FOR)
     }
 
+    /// The job's worker says that one of its files is damaged. It may lie, so it is believed again only if damage was found.
+    pub fn believe_damage(&self, job: JobId) -> bool {
+        let mut claims = self.claims.lock();
+        claims.retain(|_, at| at.elapsed() < SUSPECTED_FOR);
+        claims.insert(job, Instant::now()).is_none() || self.has_found_damage_lately()
+    }
+
     /// Keeps trying until it has them all. Those that are `doubted` are read back first.
     pub async fn fetch(&self, node: &Node, job: &Job, doubted: bool) -> Files {
         let spec = &job.spec;
         let doubted_at = (doubted || self.has_found_damage_lately()).then(Instant::now);
+        let doubted_at = doubted_at.or(self.claims.lock().get(&job.id).copied());
         let inputs = spec.inputs.iter().map(|input| (input.digest, input.bytes));
         let blobs = std::iter::once((spec.program, 0)).chain(inputs);
         let borrowing: Vec<_> =

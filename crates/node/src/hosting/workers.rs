@@ -213,15 +213,18 @@ impl Session {
             self.give_back(job, vec![key], what);
             self.on_dropped(key);
         } else {
-            // A worker also dies to say that it has found damage in one of its files.
-            let is_machines_fault = self.node.library.has_found_damage_lately()
+            let has_found_damage = self.worker(job).is_some_and(|it| it.process.claims_damage())
+                && self.node.library.believe_damage(job);
+            let is_machines_fault = has_found_damage
+                || self.node.library.has_found_damage_lately()
                 || self.worker(job).is_some_and(|worker| worker.process.was_killed_from_outside());
             if !is_machines_fault {
                 tracing::warn!(%job, "the worker of job {job} crashed, or broke its protocol");
             }
             self.end_worker(job);
             self.fetch_files_again(job);
-            self.lose_worker(job, "died", if is_machines_fault { Op::Killed } else { Op::Lost });
+            let what = if has_found_damage { "died of a damaged file" } else { "died" };
+            self.lose_worker(job, what, if is_machines_fault { Op::Killed } else { Op::Lost });
         }
     }
 

@@ -125,6 +125,12 @@ impl<M> Cache<M> {
         self.tables.values().map(|table| table.len()).sum()
     }
 
+    /// Counts each stored chunk as a whole one.
+    pub fn stored_bytes(&self) -> u64 {
+        let runs = self.tables.values().flat_map(|table| table.overlapping(0..u64::MAX));
+        runs.map(|(run, _)| (run.end - run.start) * CHUNK_BYTES).sum()
+    }
+
     /// `None` once the chunk is in memory.
     pub fn next_step(&self, place: Place, is_write: bool) -> Option<Step> {
         if self.find(place).is_some() {

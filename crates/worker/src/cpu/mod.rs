@@ -8,4 +8,4 @@ mod switch;
 pub mod vdso;
 
 pub use registers::{FRAME_VECTOR_BYTES, Reg, Registers};
-pub use switch::{Fault, INTERRUPT_SIGNAL, Station, Trap, install_gate_and_handlers};
+pub use switch::{Fault, INTERRUPT_SIGNAL, Marking, Station, Trap, install_gate_and_handlers};

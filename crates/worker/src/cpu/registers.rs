@@ -110,6 +110,7 @@ impl Registers {
         self[Reg::Rip] = thread_address(self[Reg::Rip]);
         self[Reg::Flags] = self[Reg::Flags] & PROGRAMS_FLAGS | PLAIN_FLAGS;
         self.vectors = Vectors::new();
+        self.vectors.set_in_use(SSE_IN_USE);
         for (bit, own, place) in
             frame_places().filter(|it| frame[it.2.clone()].iter().any(|&byte| byte != 0))
         {
@@ -164,6 +165,8 @@ const X87: Range<usize> = 0..160;
 const SSE: Range<usize> = 160..416;
 pub(super) const MXCSR: Range<usize> = 24..28;
 pub(super) const IN_USE: Range<usize> = 512..520;
+/// Without this bit, the registers have been cleared and the thread expects nothing of them.
+pub(super) const SSE_IN_USE: u64 = 1 << 1;
 const HEADER_END: usize = 576;
 pub(super) const DEFAULT_X87_CONTROL: u16 = 0x037f;
 pub(super) const DEFAULT_MXCSR: u32 = 0x1f80;
@@ -237,7 +240,10 @@ impl Vectors {
 
     /// After a copy from a signal frame: forgets the components that are not a thread's.
     pub fn keep_thread_components(&mut self) {
-        self.set_in_use(self.in_use() & FORMAT.mask);
+        if self.in_use() & SSE_IN_USE == 0 {
+            self.bytes_mut()[SSE].fill(0);
+        }
+        self.set_in_use(self.in_use() & FORMAT.mask | SSE_IN_USE);
     }
 
     /// After a call at the gate, which stored just the control words and the x87 status word. Only

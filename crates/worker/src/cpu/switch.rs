@@ -18,7 +18,7 @@
 
 use super::registers::{
     DEFAULT_MXCSR, DEFAULT_X87_CONTROL, FORMAT, GENERAL_COUNT, IN_USE, MXCSR, PLAIN_FLAGS,
-    TRAP_FLAG, Zeroing,
+    SSE_IN_USE, TRAP_FLAG, Zeroing,
 };
 use super::{Reg, Registers, vdso};
 use crate::kernel::{check, counter};
@@ -31,7 +31,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::{io, ptr};
 use tidewater_abi::GATE_ADDRESS;
-use tidewater_model::{EXTENT_SPACE, PAGE_BYTES};
+use tidewater_model::{Behaviour, CpuNeed, EXTENT_SPACE, Job, PAGE_BYTES};
 
 /// Sent by a runner's timer, and by whoever wants its attention.
 pub const INTERRUPT_SIGNAL: i32 = libc::SIGALRM;
@@ -62,11 +62,14 @@ pub struct Fault {
     pub address: u64,
     /// It is of a kind that an absent block of a file causes, so the instruction may work once that is there.
     pub may_lack_block: bool,
+    /// The error code and the trap's number. Whether a page was present is left out, since a replay may differ in that.
+    pub cause: [u64; 2],
 }
 
 impl Fault {
     fn new(signal: i32, info: &libc::siginfo_t, frame: &libc::ucontext_t) -> Self {
         const SEGV_ACCERR: i32 = 2;
+        const PAGE_FAULT: u64 = 14;
         const WRITE_OR_FETCH: i64 = 1 << 1 | 1 << 4;
         let is_read = frame.uc_mcontext.gregs[libc::REG_ERR as usize] & WRITE_OR_FETCH == 0;
         let may_lack_block = match (signal, info.si_code) {
@@ -76,7 +79,33 @@ impl Fault {
         };
         // SAFETY: the kernel fills in all of `info`, and any bits are an address.
         let address = unsafe { info.si_addr() } as u64;
-        Self { signal, code: info.si_code, address, may_lack_block }
+        let [error, trap] =
+            [libc::REG_ERR, libc::REG_TRAPNO].map(|it| frame.uc_mcontext.gregs[it as usize] as u64);
+        let cause = [error & !u64::from(trap == PAGE_FAULT), trap];
+        Self { signal, code: info.si_code, address, may_lack_block, cause }
+    }
+}
+
+/// Which vector registers get all their bits set, whenever a thread's are cleared.
+///
+/// `xsave` may leave out a component that is all zeros, and whether it does depends on interrupts. A loader saves
+/// them on the stack, where a program that leaves bytes unset would find a difference in its replay.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub enum Marking {
+    Nothing,
+    Xmm15,
+    /// And `xmm31` and `k7`.
+    Avx512,
+}
+
+impl Marking {
+    pub fn of(job: &Job) -> Self {
+        match (job.cpu, FORMAT.zeroing) {
+            _ if job.behaviour < Behaviour::V3 => Self::Nothing,
+            (CpuNeed::Kind(_) | CpuNeed::Level(4), Zeroing::Avx512) => Self::Avx512,
+            _ => Self::Xmm15,
+        }
     }
 }
 
@@ -93,6 +122,7 @@ pub struct Station {
     default_mxcsr: u32,
     x87_control: Cell<u16>,
     zeroing: Zeroing,
+    marking: Marking,
     interrupted: AtomicBool,
     came_by_gate: Cell<bool>,
     /// Set by the handler, if it is what ends an entry.
@@ -101,7 +131,7 @@ pub struct Station {
 
 impl Station {
     /// Makes the calling kernel thread a runner, for good.
-    pub fn occupy(fault_on_cpuid: bool) -> io::Result<&'static Self> {
+    pub fn occupy(fault_on_cpuid: bool, marking: Marking) -> io::Result<&'static Self> {
         let runner_fs_base;
         // SAFETY: a worker does not start without FSGSBASE.
         unsafe { asm!("rdfsbase {}", out(reg) runner_fs_base, options(nomem, nostack)) };
@@ -115,6 +145,7 @@ impl Station {
             default_mxcsr: DEFAULT_MXCSR,
             x87_control: Cell::new(0),
             zeroing: FORMAT.zeroing,
+            marking,
             interrupted: AtomicBool::new(false),
             came_by_gate: Cell::new(false),
             trap: Cell::new(None),
@@ -352,6 +383,12 @@ global_asm!(
     ".Lrestore_vectors:",
     "mov eax, esi; xor edx, edx; xrstor64 [rcx]",
     ".Lvectors_done:",
+    "test byte ptr [rcx + {in_use}], {sse}; jnz .Lmarked",
+    "cmp byte ptr gs:[{marking}], {xmm15}; jb .Lmarked; je .Lmark_xmm15",
+    "vpternlogd xmm31, xmm31, xmm31, 0xff; kxnorw k7, k7, k7",
+    ".Lmark_xmm15:",
+    "pcmpeqd xmm15, xmm15",
+    ".Lmarked:",
     "mov rax, [rdi + {fs_base}]; wrfsbase rax",
     "mov rax, [rdi + 16*8]; cmp rax, gs:[{gate_return}]; je .Lregisters",
     // IRETQ sets the stack, the flags and the instruction pointer at once, with no scratch.
@@ -413,6 +450,9 @@ global_asm!(
     x87_control = const offset_of!(Station, x87_control),
     zeroing = const offset_of!(Station, zeroing),
     avx = const Zeroing::Avx as u8,
+    marking = const offset_of!(Station, marking),
+    xmm15 = const Marking::Xmm15 as u8,
+    sse = const SSE_IN_USE,
     in_use = const IN_USE.start,
     default_x87_control = const DEFAULT_X87_CONTROL,
     fs_base = const offset_of!(Registers, fs_base),

@@ -197,6 +197,11 @@ impl Worker {
         self.all().any(|it| it.page.lacks_runners.load(Relaxed))
     }
 
+    /// Whether it says that it ended because one of its job's files is damaged.
+    pub fn claims_damage(&self) -> bool {
+        self.all().any(|it| it.page.has_found_damage.load(Relaxed))
+    }
+
     /// Whether it has died of a signal that its sandbox does not let it send. The kernel shows that as soon
     /// as the socket closes, which is before the process can be waited for.
     pub fn was_killed_from_outside(&self) -> bool {

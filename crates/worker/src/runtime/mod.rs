@@ -25,7 +25,7 @@ mod startup;
 mod timers;
 mod uplink;
 
-pub use startup::main;
+pub use startup::{die, main};
 
 pub use direct::SHARED_BYTES;
 

@@ -10,7 +10,7 @@ use super::pacer::TICK;
 use super::porter::{PORTER, Porter};
 use super::slot::{Seat, Slot};
 use crate::chute::Door;
-use crate::cpu::{INTERRUPT_SIGNAL, Station};
+use crate::cpu::{INTERRUPT_SIGNAL, Marking, Station};
 use crate::kernel::{check, lease_clock, own_cpu_time, timespec};
 use crate::probe::can_mask_cpuid;
 use crate::thread::Standing;
@@ -59,7 +59,8 @@ impl Runner {
     /// Makes the calling kernel thread a runner. The sandbox would not allow it later.
     pub fn new(world: &'static World, index: usize) -> io::Result<Self> {
         let must_mask = matches!(world.program.job.cpu, CpuNeed::Level(_));
-        let station = Station::occupy(must_mask || can_mask_cpuid())?;
+        let station =
+            Station::occupy(must_mask || can_mask_cpuid(), Marking::of(&world.program.job))?;
         world.queue.enrol(index);
         let mut timer = ptr::null_mut();
         // SAFETY: zeros are a valid `sigevent`, and the call writes only `timer`.

@@ -33,7 +33,7 @@ pub fn main() -> ! {
     die(&format_args!("a worker, which only a node can start, could not: {error}"))
 }
 
-fn die(reason: &dyn std::fmt::Display) -> ! {
+pub fn die(reason: &dyn std::fmt::Display) -> ! {
     eprintln!("{reason}");
     // SAFETY: ends the process, without running handlers that other threads could be inside.
     unsafe { libc::_exit(125) }

@@ -20,7 +20,7 @@ pub(super) fn killed(signal: i32, reason: String) -> Exit {
 
 impl Thread {
     pub(super) fn on_fault(&mut self, fault: Fault) -> Next {
-        let Fault { signal, code, address, may_lack_block } = fault;
+        let Fault { signal, code, address, may_lack_block, .. } = fault;
         if may_lack_block && self.program.files.inputs.remote_at(address).is_some() {
             return Next::AwaitPage(address);
         }

@@ -15,6 +15,7 @@ mod budget;
 mod faults;
 mod gate;
 mod linux;
+mod notices;
 mod start;
 mod template;
 
@@ -34,7 +35,6 @@ use std::time::Duration;
 use std::{io, mem};
 use tidewater_model::{Behaviour, Exit, Extent, Job, PageSet};
 use tidewater_protocol::thread_io::{Effects, Luggage, ThreadIo};
-use tidewater_protocol::wire::control::Stream;
 use tidewater_protocol::wire::worker::{Capture, Event, Purpose};
 
 /// In every record, after the charge. A record grows without a new version: see [`Trailer`].
@@ -379,6 +379,7 @@ impl Thread {
             return;
         }
         self.state.notices.clear();
+        self.system.additions.held_notices.clear();
         self.state.next = if deliver { Next::Stop } else { Next::Stopped };
         if !deliver {
             self.io.finish_stopping(fx);
@@ -460,6 +461,19 @@ impl Thread {
     fn step(&mut self, fx: &mut Effects) -> Outcome<bool> {
         self.write_notices(fx)?;
         self.space.finish_arriving()?;
+        let outcome = self.try_next(fx);
+        // A replay may need more tries or fewer, so nothing that it repeats may happen between two.
+        if !matches!(outcome, Err(Stop::Blocked | Stop::Missing(_)))
+            && self.behaves_as(Behaviour::V3)
+        {
+            self.release_notices();
+            self.note_peak();
+        }
+        outcome
+    }
+
+    #[inline(always)]
+    fn try_next(&mut self, fx: &mut Effects) -> Outcome<bool> {
         match self.state.next.clone() {
             _ if self.is_parked() => return Err(Stop::Blocked),
             Next::Resume => return Ok(true),
@@ -520,6 +534,8 @@ impl Thread {
                 }
                 self.write_notices(fx)?;
                 self.store_before_delivery(fx)?;
+                self.release_notices();
+                self.write_notices(fx)?;
                 self.hand_over_files(fx)?;
                 self.space.clear();
                 self.spare_extents.clear();
@@ -536,24 +552,6 @@ impl Thread {
         let is_leaving = self.state.process.fibres.leaving.is_some();
         self.state.next = if is_leaving { Next::Switch } else { self.signal_or_resume() };
         self.expect_stores_to_files();
-    }
-
-    /// Puts a line on the thread's standard error, unless one about `topic` has been.
-    fn notice(&mut self, topic: &str, text: impl FnOnce() -> String) {
-        const MOST_TOPICS: usize = 64;
-        let State { noticed, notices, .. } = &mut self.state;
-        if noticed.len() < MOST_TOPICS && !noticed.contains(topic) {
-            noticed.insert(topic.into());
-            notices.extend(format!("tidewater: thread {}: {}\n", self.io.me(), text()).bytes());
-        }
-    }
-
-    fn write_notices(&mut self, fx: &mut Effects) -> Outcome<()> {
-        while !self.state.notices.is_empty() {
-            let taken = ready(self.io.try_write(&Stream::Stderr, &self.state.notices, fx))?;
-            self.state.notices.drain(..taken);
-        }
-        Ok(())
     }
 }
 

@@ -74,6 +74,7 @@ impl Thief {
             behaviour: Behaviour::CURRENT,
             task: None,
             machine_bytes: None,
+            storage_bytes: None,
         };
         let flow = Flow { tenant, weight: 1.0, class: Class::Move };
         let (mut writer, reader) =

@@ -164,6 +164,7 @@ impl Thread {
         if self.shares_address_space() {
             return Ok(Vec::new());
         }
+        self.note_own_peak();
         self.space.vacate()?;
         self.forget_copies(&(0..u64::MAX));
         if self.system.address_spaces.relatives().next().is_none() {

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use std::cell::Cell;
 use std::time::Duration;
 use syscalls::Sysno;
+use tidewater_model::Behaviour;
 use tidewater_protocol::thread_io::Effects;
 
 const SECOND_NS: u64 = 1_000_000_000;
@@ -111,21 +112,21 @@ impl Thread {
         let clocks = &mut self.state.process.clocks;
         clocks.cpu_ns = clocks.cpu_ns.max(cpu_ticks * TICK_NS);
         clocks.known_ns = clocks.known_ns.max(ticks * TICK_NS);
-        self.put_if_wanted(into, &[cpu_ticks, 0, 0, 0]).and(Ok(ticks))
+        let children_ticks = match self.behaves_as(Behaviour::V3) {
+            true => self.system.processes.running.children_cpu_ns / TICK_NS,
+            false => 0,
+        };
+        self.put_if_wanted(into, &[cpu_ticks, 0, children_ticks, 0]).and(Ok(ticks))
     }
 
     pub(super) fn getrusage(&mut self, who: i32, into: u64, fx: &mut Effects) -> Outcome {
-        let mut usage = [0; size_of::<libc::rusage>() / 8];
-        if who != libc::RUSAGE_CHILDREN {
-            let cpu_ns = match who {
-                libc::RUSAGE_THREAD => self.fibre_cpu_ns(self.fibre_id(), fx)?,
-                _ => self.cpu_ns(fx)?,
-            };
-            usage[..2].copy_from_slice(&timeval(cpu_ns));
-            usage[4] = self.state.process.peak_bytes >> 10;
-        }
-        self.space.put_words(into, &usage)?;
-        Ok(0)
+        let cpu_ns = match who {
+            libc::RUSAGE_CHILDREN => return self.put_usage(into, 0, 0),
+            libc::RUSAGE_THREAD => self.fibre_cpu_ns(self.fibre_id(), fx)?,
+            _ => self.cpu_ns(fx)?,
+        };
+        let peak_bytes = self.note_own_peak();
+        self.put_usage(into, cpu_ns, peak_bytes)
     }
 
     pub(super) fn nanosleep(&mut self, flags: i32, time: u64, fx: &mut Effects) -> Outcome {
@@ -172,7 +173,7 @@ impl Thread {
             Some(time_ns) if operation == libc::FUTEX_WAIT => self.sleep_for(Some(time_ns), fx)?,
             Some(time_ns) => self.sleep_until(time_ns, fx)?,
             None => {
-                self.notice("futex", || {
+                self.notice_at_once("futex", || {
                     "it waits for a lock or a condition that no other thread can \
                                          reach, so it will wait for ever"
                         .into()

@@ -7,10 +7,7 @@ use super::fibres::{Awaited, Leaving};
 use super::processes::{Life, Member, OVERHEAD_BYTES};
 use super::signals::Info;
 use super::waiting::{RESTART, Timeout};
-use super::{
-    fail,
-    timers::{SECOND_NS, timeval},
-};
+use super::{fail, timers::SECOND_NS};
 use crate::thread::{Next, Outcome, Stop, Thread, ready};
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Behaviour, Exit};
@@ -77,7 +74,7 @@ impl Thread {
             && self.system.additions.failure.as_ref().is_none_or(|it| it.until_ns.is_none())
             && let Some(frames) = self.backtrace()
         {
-            self.notice("backtrace", || format!("backtrace:{frames}"));
+            self.notice_at_once("backtrace", || format!("backtrace:{frames}"));
         }
     }
 
@@ -115,7 +112,9 @@ impl Thread {
         self.state.process.fibres.wake_all(|fibre| fibre.awaits(Awaited::Vfork(number)));
         self.launches.on_end(number);
 
+        self.send_death_signals(number);
         let processes = &mut self.system.processes;
+        self.system.additions.peaks.retain(|number, _| processes.get(*number).is_some());
         let is_unclaimed = |it: &Member| it.parent == Some(number) && it.life == Life::Ended;
         let mut forgotten = processes.others.extract_if(.., |_, it| is_unclaimed(it)).count();
         processes.others.values_mut().for_each(|it| _ = it.parent.take_if(|it| *it == number));
@@ -265,8 +264,11 @@ format!("its first process has exited, so others that were still {doing} were en
             return self.wait(Awaited::Child, timeout, RESTART, fx).and(Ok(None));
         };
         let (number, mut cpu_ns) = (child.number, child.context.cpu_ns + child.children_cpu_ns);
+        if usage != 0 || self.behaves_as(Behaviour::V3) {
+            cpu_ns = ready(self.io.try_observe(cpu_ns, fx))?;
+        }
         if usage != 0 {
-            cpu_ns = self.put_usage(usage, cpu_ns, fx)?;
+            self.put_usage(usage, cpu_ns, self.peak_with_children(number))?;
         }
         let processes = &mut self.system.processes;
         if options & libc::WNOWAIT == 0 {
@@ -275,28 +277,9 @@ format!("its first process has exited, so others that were still {doing} were en
                 processes.others.remove(&number);
                 processes.running.children_cpu_ns += cpu_ns;
                 self.space.add_overhead(-(OVERHEAD_BYTES as i64));
+                self.inherit_peak(number);
             }
         }
         Ok(Some((number, status)))
-    }
-
-    pub(super) fn usage(&mut self, who: i32, into: u64, fx: &mut Effects) -> Outcome {
-        match who {
-            libc::RUSAGE_CHILDREN => {}
-            libc::RUSAGE_SELF | libc::RUSAGE_THREAD => return self.getrusage(who, into, fx),
-            _ => return fail(libc::EINVAL),
-        }
-        let cpu_ns = self.put_usage(into, self.system.processes.running.children_cpu_ns, fx)?;
-        self.system.processes.running.children_cpu_ns = cpu_ns;
-        Ok(0)
-    }
-
-    /// Writes an `rusage`, and returns the time that it shows.
-    fn put_usage(&mut self, into: u64, cpu_ns: u64, fx: &mut Effects) -> Outcome {
-        let cpu_ns = ready(self.io.try_observe(cpu_ns, fx))?;
-        let mut usage = [0; size_of::<libc::rusage>() / 8];
-        usage[..2].copy_from_slice(&timeval(cpu_ns));
-        self.space.put_words(into, &usage)?;
-        Ok(cpu_ns)
     }
 }

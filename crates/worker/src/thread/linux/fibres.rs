@@ -180,6 +180,22 @@ impl Fibres {
             })
     }
 
+    /// Whether another fibre has been woken in a call, or lost its turn only for making many.
+    pub(super) fn has_one_making_calls(&self) -> bool {
+        let is_meant =
+            |it: &Fibre| it.wait.is_none() && (it.is_cut_short || it.task.call.is_some());
+        self.others.iter().any(|(fibre, _)| is_meant(fibre))
+    }
+
+    /// The place among the others of the fibre that has the next turn.
+    fn choose_next(&self, has_favour: bool) -> Option<usize> {
+        let is_favoured = |it: &Fibre| it.wait.is_none() && it.preempted.is_none();
+        match has_favour && self.all().any(is_favoured) {
+            true => self.others.iter().position(|(fibre, _)| is_favoured(fibre)),
+            false => self.others.iter().position(|(fibre, _)| fibre.wait.is_none()),
+        }
+    }
+
     /// Whether another fibre is ready, and might have run by now if no turn had been ended early. A
     /// preemption can delay any fibre, through the locks that it leaves held.
     pub(super) fn is_one_delayed(&self) -> bool {
@@ -305,6 +321,12 @@ impl Fibre {
         self.wait.is_some_and(|wait| wait.on == on)
     }
 
+    /// The set of its `sigtimedwait`, which that call keeps as its progress.
+    pub fn awaited_signals(&self) -> u64 {
+        let call = self.task.call.as_ref().filter(|_| self.awaits(Awaited::Signal));
+        call.and_then(|it| it.progress).unwrap_or(0)
+    }
+
     pub fn watches(&self, object: u64) -> bool {
         self.awaits(Awaited::Objects)
             && self.task.call.as_ref().is_some_and(|call| call.watched.contains(&object))
@@ -341,11 +363,10 @@ impl Thread {
     }
 
     pub(super) fn sched_yield(&mut self) -> Outcome {
-        let process = &mut self.state.process;
-        if process.fibres.are_several() {
-            process.fibres.leaving = Some(Leaving::ForNow);
+        if self.state.process.fibres.are_several() {
+            self.give_way();
         }
-        process.yielded = true;
+        self.state.process.yielded = true;
         Ok(0)
     }
 
@@ -371,6 +392,7 @@ impl Thread {
     /// Gives the turn to the next fibre that can use it. If none can, waits for the first timeout.
     pub(in crate::thread) fn switch_fibres(&mut self, fx: &mut Effects) -> Outcome<()> {
         self.note_starved_fibres()?;
+        let has_favour = self.decide_favour(fx)?;
         let fibres = &self.state.process.fibres;
         let timeouts = fibres.all().filter_map(|fibre| fibre.wait?.until_ns);
         let (first_timeout, has_timers) =
@@ -393,7 +415,9 @@ impl Thread {
                 } else {
                     "processes"
                 };
-                self.notice("futex", || format!("its {who} all wait for one another, for ever"));
+                self.notice_at_once("futex", || {
+                    format!("its {who} all wait for one another, for ever")
+                });
                 return Err(Stop::Blocked);
             }
         };
@@ -409,7 +433,7 @@ impl Thread {
         task.busy_turns = task.busy_turns.wrapping_add((is_v2 && wait.is_none()).into());
         fibres.running.time_out(registers, now_ns);
         fibres.others.iter_mut().for_each(|(fibre, theirs)| fibre.time_out(theirs, now_ns));
-        let next = fibres.others.iter().position(|(fibre, _)| fibre.wait.is_none());
+        let next = fibres.choose_next(has_favour);
         if let Some((fibre, theirs)) = next.and_then(|at| fibres.others.remove(at)) {
             let left = (mem::replace(&mut fibres.running, fibre), mem::replace(registers, theirs));
             fibres.others.extend(Some(left).filter(|_| fibres.leaving == Some(Leaving::ForNow)));
@@ -516,6 +540,7 @@ impl Thread {
     }
 
     pub(super) fn count_fibre(&mut self, number: u32) {
+        self.pass_name_on(number);
         let fibres = &mut self.state.process.fibres;
         if fibres.started == 0 {
             // Until now it has been shown the whole thread's time, and must not go back from that.
@@ -562,6 +587,7 @@ impl Thread {
         let Fibre { signals, cpu_ns, mut task, .. } = mem::take(&mut fibres.running);
         (task.alternate_stack, task.last_fault) = (None, None);
         let number = task.process;
+        self.system.additions.options.names.remove(&number);
         fibres.running = Fibre { number, signals, cpu_ns, task, ..Fibre::default() };
         fibres.wake_all(|fibre| fibre.awaits(Awaited::Vfork(number)));
         // Its parent is likely to need only a moment, and would otherwise get that by a preemption.

@@ -16,7 +16,7 @@ pub(super) const LONGEST_PATH_BYTES: usize = Stream::LONGEST_NAME_BYTES;
 const LONGEST_PART_BYTES: usize = 255;
 const CHANGING_AN_INPUT: &str = "changing an input in place, or appending to one,";
 /// Names are in the record, which is not charged.
-const MOST_NAMES: usize = 4096;
+pub(super) const MOST_NAMES: usize = 4096;
 /// Those of `open` that last.
 const KEPT_FLAGS: i32 =
     libc::O_ACCMODE | libc::O_APPEND | libc::O_CLOEXEC | libc::O_NONBLOCK | libc::O_PATH;
@@ -193,7 +193,7 @@ impl Thread {
                 Some(_) => ", what --with and --image ship,",
                 None => "",
             };
-            self.notice("missed", || {
+            self.notice_at_once("missed", || {
                 format!(
                     "before it failed, it could not find {name:?}. It sees only --input \
                      files{shipped} and its own{others}"
@@ -205,7 +205,7 @@ impl Thread {
     /// Programs often try another way after such a refusal, so this is said only at the end.
     pub(in crate::thread) fn explain_refused_file(&mut self) {
         if let Some(path) = self.state.process.tree.last_refused.take() {
-            self.notice("refused", || {
+            self.notice_at_once("refused", || {
                 format!("it could not open {path} for writing, since an input cannot be changed in place")
             });
         }
@@ -221,7 +221,7 @@ impl Thread {
             .filter(|(_, node)| matches!(node, Node::Link { .. }));
         if let Some(name) = links.find_map(|(path, _)| path.strip_prefix(JOB_FOLDER)) {
             let text = format!("symbolic links, such as {name:?}, are not delivered");
-            self.notice("link", || text);
+            self.notice_at_once("link", || text);
         }
     }
 

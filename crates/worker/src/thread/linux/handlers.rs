@@ -20,8 +20,11 @@ use tidewater_protocol::thread_io::Effects;
 pub(super) const CONTEXT: usize = 1;
 const STACK: usize = CONTEXT + 2;
 pub(super) const REGISTERS: usize = CONTEXT + 5;
+const CAUSE: usize = REGISTERS + 19;
 const FAULT_ADDRESS: usize = REGISTERS + 22;
 const VECTORS_ADDRESS: usize = REGISTERS + 23;
+/// Linux leaves these unused.
+const RECEIVE: usize = REGISTERS + 24;
 const MASK: usize = CONTEXT + 37;
 pub(super) const INFO: usize = CONTEXT + 38;
 pub(super) const FRAME_WORDS: usize = INFO + 16;
@@ -45,6 +48,7 @@ impl Thread {
         }
         self.task().pending.push(Info { signal, code, fields: [address, 0] });
         self.task().last_fault = Some((signal, reason));
+        self.system.additions.fault_cause = self.behaves_as(Behaviour::V3).then_some(fault.cause);
         Next::Signal
     }
 
@@ -94,6 +98,12 @@ impl Thread {
         };
         let vectors_at = top.wrapping_sub(FRAME_VECTOR_BYTES as u64) & !63;
         let at = (vectors_at.wrapping_sub(8 * FRAME_WORDS as u64) & !15).wrapping_sub(8);
+        let [start, state, len] = alternate;
+        let uses_alternate =
+            state == libc::SS_ONSTACK as u64 || state == 0 && has(libc::SA_ONSTACK);
+        if uses_alternate && at.wrapping_sub(start) > len && self.behaves_as(Behaviour::V3) {
+            return Err(Stop::Errno(libc::EFAULT));
+        }
 
         let (mut frame, (general, vectors)) = ([0; FRAME_WORDS], registers.to_frame());
         frame[0] = return_address;
@@ -103,9 +113,13 @@ impl Thread {
         frame[VECTORS_ADDRESS] = vectors_at;
         frame[MASK] = fibre.task.usual_mask.unwrap_or(fibre.signals.mask);
         frame[INFO..].copy_from_slice(&info.words());
+        frame[CAUSE..][..2].copy_from_slice(&self.system.additions.fault_cause.unwrap_or_default());
+        frame[RECEIVE..][..2].copy_from_slice(&self.receive_in_hand());
         self.cover_stack(at, fx)?;
         self.space.put_words(at, &frame)?;
         self.space.put(vectors_at, &vectors)?;
+        self.system.additions.fault_cause = None;
+        self.set_receive_in_hand([0; 2]);
 
         let (process, registers) = (&mut self.state.process, &mut self.state.registers);
         registers.begin_handler(handler, at);
@@ -131,6 +145,7 @@ impl Thread {
             Ok((frame, vectors)) => {
                 self.state.registers.return_to_frame(&frame[REGISTERS..], vectors);
                 self.state.process.fibres.running.signals.mask = frame[MASK] & !UNBLOCKABLE;
+                self.set_receive_in_hand([frame[RECEIVE], frame[RECEIVE + 1]]);
                 Ok(self.state.registers[Reg::Rax])
             }
             _ => Err(Stop::Exit(killed(

@@ -2,7 +2,7 @@
 
 use super::exits::CONTINUED;
 use super::fail;
-use super::fibres::{Awaited, SYSCALL_INSTRUCTION_BYTES};
+use super::fibres::{Awaited, Fibre, SYSCALL_INSTRUCTION_BYTES};
 use super::processes::Life;
 use super::signals::{Disposition, Info, SIGNAL_COUNT, STOPPING, bit};
 use crate::cpu::Reg;
@@ -97,7 +97,7 @@ impl Thread {
         Ok(())
     }
 
-    /// Without a `fibre`, it is for the first of the process's that does not block it.
+    /// Without a `fibre`, it is for the first of the process's that waits for it or does not block it.
     pub(super) fn send_signal(&mut self, process: u32, fibre: Option<u32>, info: Info) {
         let (signal, life) = (info.signal, self.system.processes.get_mut(process).life);
         if matches!(life, Life::Killed(_) | Life::Ended) {
@@ -110,8 +110,13 @@ impl Thread {
         let meant = self.state.process.fibres.all().filter(|it| {
             it.task.process == process && fibre.is_none_or(|number| it.number == number)
         });
-        let taker = meant.filter(|it| it.signals.mask & bit(signal) == 0).map(|it| it.number).min();
-        match (taker, self.signals_of(process).disposition(signal)) {
+        let blocks = |it: &Fibre| it.signals.mask & bit(signal) != 0;
+        let takers = meant.filter(|it| !blocks(it) || it.awaited_signals() & bit(signal) != 0);
+        let (taker, is_blocked) = takers.map(|it| (it.number, blocks(it))).min().unzip();
+        match (
+            taker.filter(|_| is_blocked == Some(false)),
+            self.signals_of(process).disposition(signal),
+        ) {
             (Some(_), Disposition::Ignore) => return,
             (Some(_), Disposition::Stop) => return self.stop_process(process, signal),
             (Some(_), Disposition::Terminate) => {

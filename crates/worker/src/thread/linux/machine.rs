@@ -5,9 +5,12 @@ use super::{USER_ID, fail, files::MOST_DESCRIPTORS};
 use crate::thread::{Outcome, Thread};
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Behaviour, EXTENT_SPACE, PAGE_BYTES, ThreadId};
+use tidewater_protocol::chunks::{LARGEST_FILE_BYTES, RESIDENT_BYTES};
 
 /// The memory that the first release told a thread without a cap of.
 const NOMINAL_MEMORY_BYTES: u64 = 16 << 30;
+/// What a thread is told of, unless its tenant has less.
+const NOMINAL_STORAGE_BYTES: u64 = 16 * LARGEST_FILE_BYTES;
 
 /// One unending stream for each thread of each job.
 #[derive(Serialize, Deserialize)]
@@ -77,12 +80,26 @@ impl Thread {
         Ok(0)
     }
 
-    /// Written files are memory, as on a tmpfs.
     pub(super) fn statfs(&mut self, into: u64) -> Outcome {
         const LONGEST_NAME_BYTES: u64 = 255;
-        let (total, free) = self.memory_bytes();
+        let ((total, free), names) = match self.behaves_as(Behaviour::V3) {
+            true => (self.storage_bytes(), super::folders::MOST_NAMES as u64),
+            false => (self.memory_bytes(), 0),
+        };
+        let free_names = names.saturating_sub(self.state.process.tree.made.len() as u64);
         let (kind, total, free) = (libc::TMPFS_MAGIC as u64, total / PAGE_BYTES, free / PAGE_BYTES);
-        let known = [kind, PAGE_BYTES, total, free, free, 0, 0, 0, LONGEST_NAME_BYTES, PAGE_BYTES];
+        let known = [
+            kind,
+            PAGE_BYTES,
+            total,
+            free,
+            free,
+            names,
+            free_names,
+            0,
+            LONGEST_NAME_BYTES,
+            PAGE_BYTES,
+        ];
         let mut words = [0; size_of::<libc::statfs>() / 8];
         words[..known.len()].copy_from_slice(&known);
         self.space.put_words(into, &words)?;
@@ -94,6 +111,16 @@ impl Thread {
         let job = &self.program.job;
         let total = job.machine_bytes.or(job.spec.memory_cap_bytes).unwrap_or(NOMINAL_MEMORY_BYTES);
         (total, total.saturating_sub(self.space.used_bytes()))
+    }
+
+    /// The room for its files in all, and what they have left of it.
+    fn storage_bytes(&self) -> (u64, u64) {
+        let stored = self.program.job.storage_bytes.unwrap_or(u64::MAX).min(NOMINAL_STORAGE_BYTES);
+        let total = stored + self.memory_for_files().min(RESIDENT_BYTES);
+        let in_blocks: u64 =
+            self.state.process.tree.contents.values().map(|it| it.capacity()).sum();
+        let in_chunks = self.system.chunks.as_ref().map_or(0, |it| it.cache.stored_bytes());
+        (total, total.saturating_sub(in_blocks + in_chunks))
     }
 
     /// The soft limit and the hard one.
@@ -144,15 +171,6 @@ impl Thread {
         let niceness = &mut self.system.processes.get_mut(process).settings.niceness;
         *niceness = new.unwrap_or(*niceness).clamp(-20, 19);
         Ok((20 - *niceness) as u64)
-    }
-
-    pub(super) fn prctl(&mut self, request: i32, value: u64) -> Outcome {
-        match (request, value as i32) {
-            (libc::PR_SET_NAME, _) => {}
-            (libc::PR_SET_TSC, libc::PR_TSC_ENABLE) => self.counter = super::Counter::Native,
-            _ => return fail(libc::EINVAL),
-        }
-        Ok(0)
     }
 
     pub(super) fn put_user_ids(&mut self, addresses: [u64; 3]) -> Outcome {

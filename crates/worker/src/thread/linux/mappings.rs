@@ -46,6 +46,7 @@ impl Thread {
             }
             self.space.map(old..new, Access::PLAIN)?;
         } else if new < old {
+            self.note_own_peak();
             self.space.unmap(new..old)?;
             self.settle(fx);
         }
@@ -238,6 +239,7 @@ impl Thread {
 
     pub(super) fn munmap(&mut self, address: u64, len: u64, fx: &mut Effects) -> Outcome {
         self.unmap_shared(page_range(address, len)?, fx)?;
+        self.note_own_peak();
         self.space.unmap(page_range(address, len)?)?;
         self.forget_copies(&page_range(address, len)?);
         self.settle(fx);

@@ -39,6 +39,7 @@ mod modes;
 mod objects;
 mod pipes;
 mod polling;
+mod prctl;
 mod preemption;
 mod proc_files;
 mod proc_folders;
@@ -56,6 +57,7 @@ mod table;
 mod timers;
 mod transfers;
 mod tree;
+mod usage;
 mod v1;
 mod waiting;
 
@@ -114,6 +116,18 @@ pub struct Additions {
     views: mapped_stores::Views,
     /// By process. One that is in the job's static program has none.
     commands: BTreeMap<u32, proc_files::Command>,
+    /// Those that the call in hand has given.
+    pub held_notices: Vec<u8>,
+    /// By process.
+    peaks: BTreeMap<u32, usage::Peaks>,
+    options: prctl::Options,
+    /// The error code and the trap's number, from a fault until its handler is entered.
+    fault_cause: Option<[u64; 2]>,
+    /// How much the call in hand may copy, if it copies within one file.
+    copy_bytes: Option<u64>,
+    favour: preemption::Favour,
+    /// A static program has checked its standard streams as Rust's runtime does, and has missed no file since.
+    is_rust_starting: bool,
 }
 
 /// What the kernel would keep for a lone process. The rest of several [`processes`] share some of it.
@@ -201,7 +215,9 @@ impl Thread {
         if !self.space.is_whole() {
             self.require_pages_for(call, args)?;
         }
-        self.state.process.peak_bytes = self.state.process.peak_bytes.max(self.space.used_bytes());
+        if !self.behaves_as(Behaviour::V3) {
+            self.note_peak();
+        }
         self.take_up_held_files();
         let outcome = match self.behaves_as(Behaviour::V2) {
             true => self

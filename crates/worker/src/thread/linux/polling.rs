@@ -6,6 +6,7 @@ use super::timers::{SECOND_NS, timespec, timeval};
 use super::{Args, fail};
 use crate::thread::{Outcome, Stop, Thread};
 use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLPRI};
+use tidewater_model::Behaviour;
 use tidewater_protocol::thread_io::Effects;
 
 /// What each of `select`'s three sets asks about.
@@ -40,7 +41,18 @@ impl Thread {
             self.space.put(address + 6, &events.to_le_bytes())?;
             ready += u64::from(events != 0);
         }
+        self.system.additions.is_rust_starting |= count == 3
+            && self.behaves_as(Behaviour::V3)
+            && self.space.words(list).is_ok_and(|it| it == [0, 1, 2]);
+        self.heed_signals(ready)?;
         self.wait_unless_ready(ready, watched, timeout_ns, fx)
+    }
+
+    /// Unlike epoll, these calls are interrupted even if they have no time to wait.
+    fn heed_signals(&mut self, ready: u64) -> Outcome<()> {
+        let is_interrupted =
+            ready == 0 && self.behaves_as(Behaviour::V3) && self.next_handler().is_some();
+        if is_interrupted { fail(libc::EINTR) } else { Ok(()) }
     }
 
     pub(super) fn ppoll(
@@ -108,6 +120,7 @@ impl Thread {
             }
             answers.push((address, answer));
         }
+        self.heed_signals(ready)?;
         self.wait_unless_ready(ready, watched, timeout_ns, fx)?;
         if let Some(time_ns) = timeout_ns.filter(|_| ready > 0) {
             // This may block, and the call could not be made again once its sets were changed.

@@ -8,12 +8,16 @@
 //! That is dear, and a fibre that only computes gains nothing by it. So turns get longer for as long
 //! as the fibres that are preempted do not seem to be waiting for others. But a fibre that sleeps or receives
 //! does not wait for those longer turns. Nothing that is measured here reaches the program,
-//! except through the moment of a preemption.
+//! except through the moment of a preemption, or the log.
+//!
+//! A fibre that makes calls has far shorter turns than one that computes. So after each preemption the others have
+//! the [`Favour`] for as long as a slice, however many turns that is.
 
 use super::fibres::Leaving;
 use crate::thread::{Next, Outcome, Thread, ready};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
+use tidewater_model::Behaviour;
 use tidewater_protocol::thread_io::Effects;
 
 const SHORTEST_SLICE: Duration = Duration::from_millis(100);
@@ -40,6 +44,19 @@ pub struct TimeSlice {
     /// The last preemption came early, for a fibre that was overdue. So it says nothing of longer turns.
     #[serde(skip)]
     was_cut_short: bool,
+    /// How much longer the [`Favour`] lasts.
+    #[serde(skip)]
+    owed: Duration,
+}
+
+/// Whether fibres that have not been preempted go before those that have.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) enum Favour {
+    #[default]
+    Over,
+    /// It held in the last turn, and the log will say whether it does in the next.
+    Undecided,
+    Granted,
 }
 
 /// Some of the words that a fibre was using when it was preempted, each with its value then.
@@ -72,6 +89,7 @@ impl Thread {
         let fibres = &mut self.state.process.fibres;
         if fibres.has_rival() {
             fibres.slice.used += time.min(LONGEST_RUN);
+            fibres.slice.owed = fibres.slice.owed.saturating_sub(time.min(LONGEST_RUN));
         }
     }
 
@@ -92,6 +110,7 @@ impl Thread {
         let is_due = self.io.may_be_preempted()
             && fibres.slice.used >= fibres.slice.least_length(thread_bytes)
             && match is_early {
+                true if self.behaves_as(Behaviour::V3) && fibres.has_one_making_calls() => true,
                 true => fibres.is_one_overdue(self.peek_ns()),
                 false => fibres.has_rival_by(self.peek_ns()),
             };
@@ -115,11 +134,32 @@ impl Thread {
             fibres.allow_more_calls();
             fibres.has_preempted = true;
             (fibres.leaving, self.state.next) = (Some(Leaving::ForNow), Next::Switch);
+            fibres.slice.owed = fibres.slice.least_length(self.space.used_bytes());
+            if self.behaves_as(Behaviour::V3) {
+                self.system.additions.favour = Favour::Undecided;
+            }
         } else {
             (fibres.running.preempted, fibres.slice.used) = (None, Duration::ZERO);
             self.state.next = Next::Resume;
         }
         Ok(())
+    }
+
+    /// Whether the next turn goes to a fibre that has not been preempted, if one is ready.
+    pub(super) fn decide_favour(&mut self, fx: &mut Effects) -> Outcome<bool> {
+        let (favour, owed) =
+            (&mut self.system.additions.favour, self.state.process.fibres.slice.owed);
+        if *favour == Favour::Undecided {
+            let is_over = ready(self.io.try_observe(owed.is_zero().into(), fx))? == 1;
+            *favour = if is_over { Favour::Over } else { Favour::Granted };
+        }
+        Ok(*favour == Favour::Granted)
+    }
+
+    /// The running fibre gives up its turn because it needs others to run.
+    pub(super) fn give_way(&mut self) {
+        self.state.process.fibres.leaving = Some(Leaving::ForNow);
+        self.system.additions.favour = Favour::Over;
     }
 
     /// A fibre has been given the turn. If it was preempted, and others have since changed what it
@@ -128,6 +168,9 @@ impl Thread {
     pub(super) fn begin_time_slice(&mut self) {
         let fibres = &mut self.state.process.fibres;
         fibres.slice.used = Duration::ZERO;
+        let favour = &mut self.system.additions.favour;
+        let goes_on = *favour == Favour::Granted && fibres.running.preempted.is_none();
+        *favour = if goes_on { Favour::Undecided } else { Favour::Over };
         let Some(watched) = fibres.running.preempted.take() else { return };
         let has_changed = |(word, was)| self.space.words(word).is_ok_and(|now| now != was);
         let has_helped = !fibres.is_one_preempted() || watched.into_iter().any(has_changed);

@@ -1,5 +1,6 @@
 //! The files that describe the machine, its user and its processes. Each is made as it is opened.
 
+use super::prctl::MOST_NAME_BYTES;
 use super::processes::{Life, Member};
 use super::{USER_ID, tree::Node};
 use crate::space::Access;
@@ -12,8 +13,6 @@ use tidewater_protocol::thread_io::Effects;
 const UNKNOWN_FIELDS: [usize; 2] = [13, 32];
 /// It is in the record, for each process.
 const MOST_COMMAND_BYTES: usize = 4096;
-/// As on Linux.
-const MOST_NAME_BYTES: usize = 15;
 const MOUNTS: &str = "tmpfs / tmpfs rw 0 0\n";
 const USER_NAME: &str = "tidewater";
 
@@ -64,8 +63,7 @@ impl Thread {
             }
             "sys/kernel/pid_max" => format!("{}\n", 1 << 30),
             "sys/fs/pipe-max-size" => format!("{}\n", super::pipes::MOST_CAPACITY_BYTES),
-            // Rust reads this as it starts, if it can. A static program is spared the time.
-            "self/maps" if self.executable.is_some() => self.describe_memory(),
+            "self/maps" if self.shows_memory() => self.describe_memory(),
             other => {
                 let (id, name) = other.split_once('/')?;
                 let process = self.process_named(id)?;
@@ -93,6 +91,25 @@ impl Thread {
     pub(super) fn executable_of<'a>(&'a self, process: &'a Member) -> &'a Option<String> {
         let is_running = process.number == self.system.processes.running.number;
         if is_running { &self.executable } else { &process.context.executable }
+    }
+
+    pub(super) fn name_of<'a>(&'a self, process: &'a Member, fibre: u32) -> &'a [u8] {
+        let additions = &self.system.additions;
+        let command = additions.commands.get(&process.number).map(|it| &it.name);
+        let path = command.or(self.executable_of(process).as_ref());
+        let path = path.unwrap_or(&self.program.job.spec.name);
+        let name = path.rsplit_once('/').map_or(&path[..], |(_, name)| name);
+        match additions.options.names.get(&fibre) {
+            Some(set) => set,
+            None if !self.behaves_as(Behaviour::V3) => name.as_bytes(),
+            None => &name.as_bytes()[..name.floor_char_boundary(MOST_NAME_BYTES)],
+        }
+    }
+
+    /// Rust reads `self/maps` as it starts, and does without. A static program is spared the time.
+    fn shows_memory(&self) -> bool {
+        self.executable.is_some()
+            || self.behaves_as(Behaviour::V3) && !self.system.additions.is_rust_starting
     }
 
     /// glibc finds the first OS thread's stack by this. No file is named.
@@ -132,9 +149,7 @@ impl Thread {
             [process.parent, process.session].map(|it| it.map_or(1, |it| self.id_of(it)));
         let (is_v3, command) =
             (self.behaves_as(Behaviour::V3), self.system.additions.commands.get(&process.number));
-        let path = command.map(|it| &it.name).or(self.executable_of(process).as_ref());
-        let name = path.unwrap_or(&self.program.job.spec.name).rsplit('/').next()?;
-        let name = if is_v3 { &name[..name.floor_char_boundary(MOST_NAME_BYTES)] } else { name };
+        let name = String::from_utf8_lossy(self.name_of(process, fibre));
         let bytes = self.bytes_of(process);
         let memory = if is_v3 {
             format!("Tgid:\t{id}\nVmSize:\t{0} kB\nVmRSS:\t{0} kB\n", bytes >> 10)

@@ -38,7 +38,7 @@ pub(super) struct Member {
     pub life: Life,
     /// A status that its parent has yet to wait for.
     pub news: Option<i32>,
-    /// That of the children that it has waited for. It must not reach the thread except through the log.
+    /// That of the children that it has waited for. Before `Behaviour::V3`, it may not have been through the log.
     pub children_cpu_ns: u64,
     pub settings: Settings,
     pub context: Context,

@@ -94,15 +94,33 @@ impl Thread {
             }
         }
         if only_looks && matches!(found, Err(MailError::TimedOut)) {
-            (fibres.leaving, fibres.running.has_looked_in_vain) =
-                (Some(Leaving::ForNow), is_endless);
+            fibres.running.has_looked_in_vain = is_endless;
             if left_ns > 0 && !(has_stalled && timeout_ns == Receive::UNTIL_STALLED) {
                 fibres.running.task.receive.has_looked = true;
                 fibres.running.deadline = deadline.map(|it| Deadline { left_ns: None, ..it });
                 self.state.registers[Reg::Rip] = GATE_ADDRESS as u64;
             }
+            self.give_way();
         }
         Ok(found)
+    }
+
+    /// What a handler's frame keeps of a receive that it interrupts, since the handler may make its own or never return.
+    pub(super) fn receive_in_hand(&self) -> [u64; 2] {
+        let fibre = &self.state.process.fibres.running;
+        let Progress { has_looked, has_stalled } = fibre.task.receive;
+        let flags = u64::from(has_looked) | u64::from(has_stalled) << 1;
+        let at_ns = fibre.deadline.map_or(0, |it| it.at_ns);
+        if self.behaves_as(Behaviour::V3) { [at_ns, flags] } else { [0; 2] }
+    }
+
+    pub(super) fn set_receive_in_hand(&mut self, [at_ns, flags]: [u64; 2]) {
+        if self.behaves_as(Behaviour::V3) {
+            let fibre = &mut self.state.process.fibres.running;
+            fibre.deadline = (at_ns != 0).then_some(Deadline { at_ns, left_ns: None });
+            fibre.task.receive =
+                Progress { has_looked: flags & 1 != 0, has_stalled: flags & 2 != 0 };
+        }
     }
 
     fn time_left_ns(&mut self, timeout_ns: u64, fx: &mut Effects) -> Outcome {

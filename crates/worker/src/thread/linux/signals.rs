@@ -10,6 +10,7 @@ use crate::cpu::{Reg, Registers};
 use crate::thread::{Outcome, Thread};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use tidewater_model::Behaviour;
 use tidewater_protocol::thread_io::Effects;
 
 pub const SIGNAL_COUNT: i32 = 64;
@@ -154,6 +155,9 @@ impl Thread {
         };
         if new != 0 {
             let [start, flags, len] = self.space.words(new)?;
+            if flags as i32 & AUTODISARM != 0 && self.behaves_as(Behaviour::V3) {
+                return self.unsupported("`SS_AUTODISARM`", libc::EINVAL);
+            }
             self.task().alternate_stack = Some(match flags as i32 & !AUTODISARM {
                 _ if before[1] == libc::SS_ONSTACK as u64 => return fail(libc::EPERM),
                 libc::SS_DISABLE => [0, 0],
@@ -182,7 +186,12 @@ impl Thread {
         let ([set], timeout) = (self.space.words(set)?, Timeout::from(self.timeout(timeout)?));
         match self.take_signal(set & !UNBLOCKABLE) {
             Some(info) => self.put_if_wanted(into, &info.words()).and(Ok(info.signal as u64)),
-            None => self.wait(Awaited::Signal, timeout, libc::EINTR, fx).and(fail(libc::EAGAIN)),
+            None => {
+                if self.behaves_as(Behaviour::V3) {
+                    self.call_in_hand().progress = Some(set);
+                }
+                self.wait(Awaited::Signal, timeout, libc::EINTR, fx).and(fail(libc::EAGAIN))
+            }
         }
     }
 

@@ -7,7 +7,6 @@
 //! Invariant: that state is the same wherever in the cycle the trace began, and however many rounds had
 //! passed. So a replay gives up the turn in the same state, and nothing here need be in the record.
 
-use super::fibres::Leaving;
 use crate::cpu::{Reg, Registers, Station, Trap, instruction};
 use crate::space::{BadAddress, Space};
 use crate::thread::{Next, Thread};
@@ -135,7 +134,7 @@ impl Thread {
     }
 
     pub(in crate::thread) fn on_spin(&mut self) -> Next {
-        self.state.process.fibres.leaving = Some(Leaving::ForNow);
+        self.give_way();
         Next::Switch
     }
 }

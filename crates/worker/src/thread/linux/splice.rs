@@ -7,6 +7,7 @@ use crate::remote_inputs::ranges::RANGE_BYTES;
 use crate::thread::{Outcome, Stop, Thread};
 use libc::{O_ACCMODE, O_NONBLOCK};
 use std::ops::Range;
+use tidewater_model::Behaviour;
 use tidewater_protocol::thread_io::Effects;
 
 /// One side of a copy.
@@ -42,10 +43,39 @@ impl Thread {
             (Node::Written(one), Node::Written(other)) if flags as u32 == 0 && one != other => {
                 self.copy_between(from, to, len, fx)
             }
+            (&Node::Written(file), Node::Written(_))
+                if flags as u32 == 0 && self.behaves_as(Behaviour::V3) =>
+            {
+                self.copy_within(file, from, to, len, fx)
+            }
             // Inputs are as on another file system.
             (Node::Input(_), Node::Written(_)) => fail(libc::EXDEV),
             _ => fail(libc::EINVAL),
         }
+    }
+
+    /// The file may grow meanwhile, so the first try decides how much there is to copy.
+    fn copy_within(
+        &mut self,
+        file: u64,
+        from: Side,
+        to: Side,
+        len: u64,
+        fx: &mut Effects,
+    ) -> Outcome {
+        let len = match self.system.additions.copy_bytes.take() {
+            Some(len) => len,
+            None => {
+                let source = self.offset_of(&from)?.unwrap_or(from.file.position);
+                let target = self.offset_of(&to)?.unwrap_or(to.file.position);
+                let len = len.min(self.contents(file).len.saturating_sub(source));
+                if source.abs_diff(target) < len { fail(libc::EINVAL)? } else { len }
+            }
+        };
+        let outcome = self.copy_between(from, to, len, fx);
+        self.system.additions.copy_bytes =
+            matches!(outcome, Err(Stop::Blocked | Stop::Missing(_))).then_some(len);
+        outcome
     }
 
     pub(super) fn splice(&mut self, [a, b, c, d, len, flags]: Args, fx: &mut Effects) -> Outcome {

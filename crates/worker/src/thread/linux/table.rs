@@ -7,7 +7,7 @@ use super::fork::{FORK, VFORK};
 use super::polling::milliseconds;
 use super::signals::check_set_size;
 use super::{Args, USER_ID, fail};
-use crate::thread::{Outcome, Thread};
+use crate::thread::{Outcome, Stop, Thread};
 use libc::{AT_EMPTY_PATH, AT_REMOVEDIR, AT_SYMLINK_NOFOLLOW, EINVAL, ENOSYS};
 use syscalls::Sysno;
 use tidewater_model::Behaviour;
@@ -86,7 +86,7 @@ table! {
     }
     "descriptors" {
         V1 open => t.open((HERE, a), b as i32, c, fx);
-        V1 openat => t.open((a, b), c as i32, d, fx);
+        V1 openat => t.open((a, b), c as i32, d, fx).inspect_err(|stop| t.system.additions.is_rust_starting &= !matches!(stop, Stop::Errno(_)));
         V1 creat => t.open((HERE, a), CREATE, b, fx);
         V2 memfd_create => t.memfd_create(a, b as u32);
         V1 close => t.close(a, fx);

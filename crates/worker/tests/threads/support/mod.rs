@@ -55,6 +55,7 @@ impl Plan {
             behaviour: Behaviour::CURRENT,
             task: None,
             machine_bytes: None,
+            storage_bytes: None,
         };
         Self {
             program,
