@@ -6,5 +6,4 @@ These patches are not part of the product, and none has been through the whole s
 | patch | is meant to fix |
 |---|---|
 | `last-copies.patch` | One rule for `drain`, `health` and `forget`, old catalogs and restores. It goes on top of the one above. No test has run on it, though it unmarks 18 cases. |
-| `shipping.patch` | Inputs' names, Python's modules and the Snakemake profile. It lacks its documents, and `tar -z` in a rule still finds no gzip. |
 | `store-caches.patch` | Stores' caches and buffers. It does not compile yet. |

@@ -50,10 +50,19 @@ pub struct Args {
     /// Cap each thread's memory, spawned ones too; reserves nothing
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
-    /// A file or folder that the job can read by its relative path or its base name; may be repeated.
+    /// A file or folder that the job can read by this path or by its base name; may be repeated.
     /// Nodes fetch s3://BUCKET/KEY and file:///SHARED/PATH as they are read, and a folder's URL ends in /
     #[arg(long = "input", value_name = "PATH|URL")]
     inputs: Vec<PathBuf>,
+    // These two keep a command that was not written for Tidewater from going another way than it does
+    // natively. They are off because jobs count on base names, and on doing without optional commands.
+    // Only the Snakemake profile uses them. See journal/bugs/rules-differ-from-a-local-run.md.
+    /// Give inputs only the paths that name them here
+    #[arg(long, hide = true)]
+    no_base_names: bool,
+    /// Ship each command that the arguments or a shell script name, and fail the job if it executes another of yours
+    #[arg(long, hide = true)]
+    find_commands: bool,
     /// Publish the job's files in this folder, s3://BUCKET/PREFIX or file:///SHARED/PATH, once it has succeeded
     #[arg(long, value_name = "URL")]
     output: Option<Url>,
@@ -146,6 +155,8 @@ impl Args {
             // Of two values for one name, the later counts.
             env: Vec::from_iter(BTreeMap::from_iter(self.env)),
             inputs: self.inputs,
+            no_base_names: self.no_base_names,
+            find_commands: self.find_commands,
             remote_inputs,
             output: self.output,
             s3: None,

@@ -1,114 +1,103 @@
-//! The names by which a job finds its inputs: each one's base name, and the relative path by which it was named.
+//! The names by which a job finds its inputs, as absolute paths in the job.
 //!
-//! For `s3://bucket/key` that path is the key. Inputs that share a base name go by their paths alone. A path
-//! gives way to any base name that it begins with.
+//! The path that the user typed always names that input. For `s3://bucket/key` that is the key. Its base name
+//! does too, unless another input has a claim to it. Of the two, only a relative path or else the base name is listed.
 
 use crate::Error;
-use crate::launch::base_name;
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Component, Path};
-use tidewater_model::objects::Url;
+use std::path::{Component, Path, PathBuf};
 
-/// A file or folder, as a relative path from somewhere.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub const JOB_FOLDER: &str = "/job";
+
+#[derive(Clone, Debug)]
 pub struct Named {
-    /// Empty, or ending in `/`.
-    origin: String,
-    path: String,
+    /// An absolute path or a URL, which tells whether two are the same.
+    pub source: PathBuf,
+    /// Where the path that was typed leads in the job.
+    pub typed: PathBuf,
+    pub is_relative: bool,
+    pub base: Option<String>,
 }
 
 pub struct Names {
-    pub chosen: BTreeMap<Named, String>,
-    /// Second names, each with the first.
-    pub aliases: BTreeMap<String, String>,
+    pub listed: PathBuf,
+    pub second: Option<PathBuf>,
 }
 
-impl Named {
-    pub fn local(given: &Path) -> Result<Self, Error> {
-        let parts = given.components().filter(|part| *part != Component::CurDir);
-        let plain =
-            parts.map(|part| if let Component::Normal(it) = part { it.to_str() } else { None });
-        Ok(match plain.collect::<Option<Vec<_>>>().filter(|parts| !parts.is_empty()) {
-            Some(parts) => Self { origin: String::new(), path: parts.join("/") },
-            None => {
-                let folder =
-                    given.file_name().and(given.parent()).map_or(given.join(".."), Path::to_owned);
-                Self { origin: folder.join("").display().to_string(), path: base_name(given)? }
+/// Each input's names, in order.
+pub fn choose(inputs: &[Named]) -> Result<Vec<Names>, Error> {
+    let in_job = inputs.iter().filter_map(|it| it.typed.strip_prefix(JOB_FOLDER).ok());
+    let typed = BTreeSet::from_iter(in_job.filter_map(|it| it.iter().next()?.to_str()));
+    let mut claims = BTreeMap::<_, BTreeSet<_>>::new();
+    for input in inputs {
+        claims.entry(&input.base).or_default().insert(&input.source);
+    }
+    let names = Vec::from_iter(inputs.iter().map(|input| {
+        let is_free = |base: &&str| claims[&input.base].len() == 1 && !typed.contains(base);
+        match input.base.as_deref().filter(is_free).map(|it| Path::new(JOB_FOLDER).join(it)) {
+            Some(listed) if !input.is_relative => {
+                Names { listed, second: Some(input.typed.clone()) }
             }
-        })
-    }
-
-    pub fn remote(url: &Url) -> Self {
-        let whole = url.path().trim_end_matches('/');
-        let (origin, path) = match url.bucket() {
-            Some(bucket) if whole.is_empty() => ("s3://".into(), bucket),
-            Some(bucket) => (format!("s3://{bucket}/"), whole),
-            None => {
-                let (folder, name) = whole.split_at(whole.rfind('/').map_or(0, |at| at + 1));
-                (format!("file:///{folder}"), name)
-            }
-        };
-        Self { origin, path: path.into() }
-    }
-
-    fn base(&self) -> &str {
-        self.path.rsplit_once('/').map_or(&self.path, |(_, base)| base)
-    }
-}
-
-impl Names {
-    pub fn choose(inputs: BTreeSet<Named>) -> Result<Self, Error> {
-        let mut sharers = BTreeMap::<&str, usize>::new();
-        inputs.iter().for_each(|input| *sharers.entry(input.base()).or_default() += 1);
-        let mut by_name = BTreeMap::new();
-        for input in &inputs {
-            let name = if sharers[input.base()] == 1 { input.base() } else { &input.path };
-            by_name.insert(name, input).map_or(Ok(()), |other| Err(clash(other, input, name)))?;
+            second => Names { listed: input.typed.clone(), second },
         }
-        let mut aliases = BTreeMap::new();
-        for (&name, &input) in &by_name {
-            let mut folders = input.path.match_indices('/').map(|(at, _)| &input.path[..at]);
-            match folders.find_map(|folder| by_name.get_key_value(folder)) {
-                None if name != input.path => _ = aliases.insert(input.path.clone(), name.into()),
-                Some((folder, outer))
-                    if name == input.path
-                        && (outer.origin != input.origin || outer.path != *folder) =>
-                {
-                    return Err(clash(outer, input, folder));
-                }
-                _ => {}
+    }));
+    let listed = names.iter().map(|it| it.listed.as_path()).zip(inputs);
+    let by_name = BTreeMap::from_iter(listed.clone());
+    for (name, input) in listed {
+        // `.` and `..` hold every other name, so they are compared file by file.
+        for place in
+            name.ancestors().filter(|it| *it == name || !Path::new(JOB_FOLDER).starts_with(it))
+        {
+            let rest = name.strip_prefix(place).expect("it is an ancestor");
+            if let Some(outer) =
+                by_name.get(place).filter(|it| it.source.join(rest) != input.source)
+            {
+                return Err(clash(&outer.source, &input.source, place));
             }
         }
-        let chosen =
-            by_name.into_iter().map(|(name, input)| (input.clone(), name.into())).collect();
-        Ok(Self { chosen, aliases })
     }
+    Ok(names)
 }
 
-fn clash(one: &Named, other: &Named, name: &str) -> Error {
-    let [one, other] = [one, other].map(|it| format!("{}{}", it.origin, it.path));
+pub fn clash(one: &Path, other: &Path, name: &Path) -> Error {
+    let [one, other, name] =
+        [one, other, name.strip_prefix(JOB_FOLDER).unwrap_or(name)].map(Path::display);
     Error::Invalid(format!(
         "the inputs {one} and {other} would both be `{name}` to the job; rename one"
     ))
 }
 
+/// Where `path` leads from the absolute `folder`, if no link is on the way.
+pub fn join(folder: impl AsRef<Path>, path: &Path) -> PathBuf {
+    let mut joined = folder.as_ref().to_owned();
+    for part in path.components() {
+        match part {
+            Component::CurDir => {}
+            Component::ParentDir => _ = joined.pop(),
+            part => joined.push(part),
+        }
+    }
+    joined
+}
+
 #[test]
-fn an_input_has_its_base_name_and_its_path_unless_another_has_them() {
+fn a_typed_path_names_its_input_and_a_base_name_gives_way() {
     let names = |given: &[&str]| {
-        let named = |text: &&str| {
-            text.parse()
-                .map_or_else(|_| Named::local(text.as_ref()).unwrap(), |url| Named::remote(&url))
+        let named = |path: &Path| Named {
+            source: join("/home/me/work", path),
+            typed: join(JOB_FOLDER, path),
+            is_relative: path.is_relative(),
+            base: path.file_name().map(|it| it.display().to_string()),
         };
-        let Names { chosen, aliases } = Names::choose(given.iter().map(named).collect()).ok()?;
-        Some(
-            Vec::from_iter(BTreeSet::from_iter(chosen.into_values().chain(aliases.into_keys())))
-                .join(" "),
-        )
+        let names = choose(&Vec::from_iter(given.iter().map(Path::new).map(named))).ok()?;
+        let shown = names.into_iter().map(|it| {
+            format!("{}({})", it.listed.display(), it.second.unwrap_or_default().display())
+        });
+        Some(Vec::from_iter(shown).join(" ").replace("/job/", ""))
     };
-    assert_eq!(names(&["./a/b/", "/c/d", "../e/f", "file:///g/h"]).unwrap(), "a/b b d f h");
-    assert_eq!(names(&["s3://a/b/c", "s3://d/"]).unwrap(), "b/c c d");
-    assert_eq!(names(&["a/x", "b/x", "/c/x", "a"]).unwrap(), "a a/x b/x x");
-    assert_eq!(names(&["a/x", "/other/a"]).unwrap(), "a x");
-    assert_eq!(names(&["a/x", "s3://bucket/a/x"]), None);
-    assert_eq!(names(&["a/x", "b/x", "/other/a"]), None);
+    assert_eq!(names(&["./a/b/", "/c/d", "../e/f"]).unwrap(), "a/b(b) d(/c/d) /e/f(f)");
+    assert_eq!(names(&["a/x", "b/x", "/c/x", "a"]).unwrap(), "a/x() b/x() /c/x() a()");
+    assert_eq!(names(&["a/x", "old/a", "g/g"]).unwrap(), "a/x(x) old/a() g/g()");
+    assert_eq!(names(&["../x", "../../x"]), None);
+    assert_eq!(names(&["../a/x", "../../a"]), None);
 }

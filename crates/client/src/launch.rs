@@ -1,12 +1,12 @@
 //! From files on this machine to a running job. A file that the cluster has is not sent again.
 
 use crate::image::{self, Files, Image};
-use crate::input_names::{Named, Names};
+use crate::input_files::InputFiles;
 use crate::pack::{Pack, ordinary_file_bytes};
 use crate::{Client, Error, http::LONG_SILENCE};
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{self, File},
+    fs::File,
     io::{self, Read},
     path::{Path, PathBuf},
     time::Duration,
@@ -14,7 +14,7 @@ use std::{
 use tidewater_model::{
     Digest, STDIN_VARIABLE,
     api::{Batch, ClusterInfo, InputRef, JobInfo, Submit},
-    image::{ATTRIBUTES, FIXED, InputAttributes, MANIFEST, is_code},
+    image::{ATTRIBUTES, FIXED, MANIFEST, is_code},
     objects::{InputUrl, S3Config, Stores, Url},
     stored,
 };
@@ -22,9 +22,6 @@ use ureq::{
     SendBody,
     http::{Method, Request, header},
 };
-
-/// Guards against a folder that links back to itself.
-const DEEPEST_FOLDER: usize = 32;
 
 /// A longer list of inputs would weigh on the job's record, so its files are sent in packs.
 const LONGEST_LIST_BYTES: usize = 32 << 10;
@@ -44,8 +41,11 @@ pub struct Launch {
     pub images: Vec<PathBuf>,
     pub args: Vec<String>,
     pub env: Vec<(String, String)>,
-    /// Files and folders. The job finds each under its base name, and under its path if that is relative.
+    /// Files and folders. The job finds each at the path that names it here, and by its base name if that is free.
     pub inputs: Vec<PathBuf>,
+    pub no_base_names: bool,
+    /// Ships each command that the arguments or a shell script name, and fails the job if it executes another that this machine has.
+    pub find_commands: bool,
     /// More of them, which nodes fetch as they are read.
     pub remote_inputs: Vec<Url>,
     /// The folder in which its files are published.
@@ -80,6 +80,8 @@ impl Launch {
             args: Vec::new(),
             env: Vec::new(),
             inputs: Vec::new(),
+            no_base_names: false,
+            find_commands: false,
             remote_inputs: Vec::new(),
             output: None,
             s3: None,
@@ -93,29 +95,12 @@ impl Launch {
         }
     }
 
-    /// Each input file or empty folder, by the name that the job will know it by.
-    pub(crate) fn input_files(&self) -> Result<BTreeMap<String, PathBuf>, Error> {
-        let (mut files, names) = (BTreeMap::new(), self.input_names()?);
-        for input in &self.inputs {
-            gather(input, names.chosen[&Named::local(input)?].clone(), &mut files)?;
-        }
-        Ok(files)
+    pub(crate) fn stdin_name(&self) -> Option<&String> {
+        self.env.iter().find(|(name, _)| name == STDIN_VARIABLE).map(|(_, file)| file)
     }
 
-    fn input_names(&self) -> Result<Names, Error> {
-        let local = self.inputs.iter().map(|path| Named::local(path));
-        Names::choose(
-            local
-                .chain(self.remote_inputs.iter().map(Named::remote).map(Ok))
-                .collect::<Result<_, _>>()?,
-        )
-    }
-
-    fn stores(&self, names: &Names) -> Result<Stores, Error> {
-        let named = self.remote_inputs.iter().map(|url| (&names.chosen[&Named::remote(url)], url));
-        let inputs = BTreeSet::from_iter(named)
-            .into_iter()
-            .map(|(name, url)| InputUrl { name: name.clone(), url: url.clone() });
+    fn stores(&self, named: BTreeSet<(String, Url)>) -> Result<Stores, Error> {
+        let inputs = named.into_iter().map(|(name, url)| InputUrl { name, url });
         let mut stores = Stores { inputs: inputs.collect(), output: self.output.clone(), s3: None };
         if stores.urls().any(|url| url.bucket().is_some()) {
             stores.s3 = Some(self.s3.clone().map_or_else(crate::s3::s3_config_from_env, Ok)?);
@@ -129,25 +114,9 @@ impl Launch {
         files: &mut BTreeMap<String, PathBuf>,
     ) -> BTreeMap<String, PathBuf> {
         let are_many = are_too_many_to_list(files);
-        let stdin = self.env.iter().find(|(name, _)| name == STDIN_VARIABLE).map(|(_, file)| file);
+        let stdin = self.stdin_name();
         files.extract_if(.., |name, _| are_many && Some(name) != stdin).collect()
     }
-}
-
-/// Those of the files, and of the input folders that hold them.
-fn attributes_of(files: &Files, names: Names) -> Result<InputAttributes, Error> {
-    let mut by_name = BTreeMap::new();
-    for (name, path) in files {
-        let innermost = Some(name.trim_end_matches('/'));
-        let names = std::iter::successors(innermost, |name| Some(name.rsplit_once('/')?.0));
-        for (name, path) in names.zip(path.ancestors()) {
-            if !by_name.contains_key(name) {
-                let about = fs::metadata(path).map_err(Error::file(path))?;
-                by_name.insert(name.to_owned(), (&about).into());
-            }
-        }
-    }
-    Ok(InputAttributes { by_name, aliases: names.aliases })
 }
 
 fn are_too_many_to_list(files: &Files) -> bool {
@@ -178,14 +147,12 @@ impl Client {
 
     /// Uploads what the job needs. The result can be submitted many times, under fresh keys.
     pub fn prepare(&self, launch: &Launch, show: &mut dyn FnMut(Upload)) -> Result<Submit, Error> {
-        let inputs = [launch.inputs.clone(), image::python::missing_inputs(launch)?].concat();
-        let launch = &Launch { inputs, ..launch.clone() };
-        let mut files = launch.input_files()?;
-        let names = launch.input_names()?;
-        let stores = launch.stores(&names)?;
-        let attributes = attributes_of(&files, names)?;
-        let packs = Pack::all(launch.take_files_to_pack(&mut files))?;
         let (program, image) = image::gather(launch)?;
+        let found = image.as_ref().map_or(&[][..], |it| &it.inputs);
+        let InputFiles { mut files, remote, attributes, .. } =
+            InputFiles::gather(launch, found, image.as_ref().map(|it| &it.manifest))?;
+        let stores = launch.stores(remote)?;
+        let packs = Pack::all(launch.take_files_to_pack(&mut files))?;
         if self.cluster()?.job_format < ClusterInfo::JOB_FORMAT {
             return Err(Error::Invalid(
                 "the cluster runs an earlier release, which would misread this job; upgrade it, or use its own `tidewater`".into(),
@@ -193,7 +160,7 @@ impl Client {
         }
         let program = self.upload(&program, show)?;
         let mut inputs = self.upload_inputs(files, packs, show)?;
-        if !attributes.by_name.is_empty() || !attributes.aliases.is_empty() {
+        if !attributes.by_name.is_empty() || !attributes.second_names.is_empty() {
             // It is no file of the user's, so its upload is not shown.
             inputs.push(self.upload_bytes(
                 ATTRIBUTES,
@@ -348,58 +315,4 @@ pub(crate) fn base_name(path: &Path) -> Result<String, Error> {
     let name = named.file_name().and_then(|name| name.to_str());
     name.map(String::from)
         .ok_or_else(|| Error::Invalid(format!("{} needs a name in UTF-8", path.display())))
-}
-
-fn gather(path: &Path, name: String, files: &mut BTreeMap<String, PathBuf>) -> Result<(), Error> {
-    if !fs::metadata(path).map_err(Error::file(path))?.is_dir() {
-        files.insert(name, path.into());
-        return Ok(());
-    }
-    if name.matches('/').count() >= DEEPEST_FOLDER {
-        let shown = path.display();
-        return Err(Error::Invalid(format!("{shown} is over {DEEPEST_FOLDER} folders deep")));
-    }
-    let mut entries = fs::read_dir(path).map_err(Error::file(path))?.peekable();
-    if entries.peek().is_none() {
-        files.insert(format!("{name}/"), path.into());
-    }
-    for entry in entries {
-        let inner = entry.map_err(Error::file(path))?.path();
-        gather(&inner, format!("{name}/{}", base_name(&inner)?), files)?;
-    }
-    Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn names(root: &Path, inputs: &[&str]) -> Result<Vec<String>, Error> {
-        let inputs = inputs.iter().map(|input| root.join(input)).collect();
-        Ok(Launch { inputs, ..Launch::new("") }.input_files()?.into_keys().collect())
-    }
-
-    #[test]
-    fn inputs_go_by_base_name_and_may_not_collide() {
-        let root = tempfile::tempdir().unwrap();
-        fs::create_dir_all(root.path().join("data/deep")).unwrap();
-        for file in ["a", "data/a", "data/deep/b"] {
-            fs::write(root.path().join(file), file).unwrap();
-        }
-        assert_eq!(names(root.path(), &["a", "data"]).unwrap(), ["a", "data/a", "data/deep/b"]);
-        let clash = names(root.path(), &["a", "data/a"]).unwrap_err();
-        assert!(clash.to_string().contains("would both be `a`"), "{clash}");
-    }
-
-    #[test]
-    fn two_folders_with_one_base_name_are_not_merged() {
-        let root = tempfile::tempdir().unwrap();
-        for folder in ["old", "new"] {
-            fs::create_dir_all(root.path().join(folder).join("data")).unwrap();
-            fs::write(root.path().join(folder).join("data").join(folder), folder).unwrap();
-        }
-        assert_eq!(names(root.path(), &["old/data", "old/data/"]).unwrap(), ["data/old"]);
-        let clash = names(root.path(), &["old/data", "new/data"]).unwrap_err();
-        assert!(clash.to_string().contains("would both be `data`"), "{clash}");
-    }
 }

@@ -16,6 +16,7 @@ mod config;
 mod error;
 mod http;
 mod image;
+mod input_files;
 mod input_names;
 mod launch;
 mod lines;

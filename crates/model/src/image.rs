@@ -22,6 +22,8 @@ pub const CODE: &str = "/code";
 pub const DATA: &str = "/data";
 /// The input that holds the [`InputAttributes`], which threads do not see. It is no part of the image.
 pub const ATTRIBUTES: &str = ".tidewater-attributes";
+/// An input that lies outside the job's folder, as `../ref.fa` does, is named by this and its absolute path.
+pub const OUTSIDE: &str = ".tidewater-outside";
 
 /// As on Linux, for one path and for one `execve`.
 pub const MOST_LINKS: usize = 40;
@@ -38,6 +40,12 @@ pub struct Manifest {
     pub libraries: u32,
     /// What each folder holds, by a path with no link in it. That of the top folder is empty.
     pub folders: BTreeMap<String, BTreeMap<String, Entry>>,
+    /// Of the folders that were shipped whole.
+    #[serde(default)]
+    pub folder_attributes: BTreeMap<String, Attributes>,
+    /// A script lies in a scratch folder itself, where what it writes beside itself cannot be told from scratch.
+    #[serde(default)]
+    pub delivers_scratch: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +53,8 @@ pub enum Entry {
     Folder,
     Link(String),
     File(Attributes),
+    /// A module, library or command that the user has, and that was not shipped. Using it fails the job.
+    Withheld,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,9 +69,15 @@ pub struct Attributes {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct InputAttributes {
     pub by_name: BTreeMap<String, Attributes>,
-    /// Second names of input files and folders, each with the first.
+    /// Release 8d25f939's second names, which are listed as first ones are.
     #[serde(default)]
     pub aliases: BTreeMap<String, String>,
+    /// Names that open an input but that no walk finds, each with the input's first.
+    #[serde(default)]
+    pub second_names: BTreeMap<String, String>,
+    /// Symbolic links in input folders, each with its target.
+    #[serde(default)]
+    pub links: BTreeMap<String, String>,
 }
 
 impl From<&Metadata> for Attributes {

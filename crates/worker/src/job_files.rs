@@ -6,6 +6,7 @@
 use crate::checksums::Checksums;
 use crate::file_cache::FileCache;
 use crate::image_files::ImageFiles;
+use crate::input_tree::{Given, InputTree};
 use crate::mapped_files::{Damaged, Mapped};
 use crate::program::Image;
 use crate::remote_inputs::{self, RemoteFiles};
@@ -71,9 +72,7 @@ impl JobFiles {
         if let Some(name @ (STDIN_FILE_NAME | STDIN_PIPE_NAME)) = spec.stdin_name() {
             inputs.by_name.remove(name);
         }
-        if *behaviour >= Behaviour::V2 {
-            inputs.take_attributes(&spec.inputs)?;
-        }
+        inputs.build_tree(&spec.inputs, *behaviour)?;
         let program_bytes = inputs.contents(inputs.program());
         let image = Image::parse(program_bytes).map_err(io::Error::other)?;
         let code_windows = code_windows(&image);
@@ -156,27 +155,18 @@ fn code_windows(image: &Image) -> Vec<(Range<u64>, u64)> {
     windows
 }
 
-/// Gives a second name to the file `name`, or to all that is in the folder `name`.
-fn add_alias<T: Copy>(by_name: &mut BTreeMap<String, T>, name: &str, alias: &str) {
-    // `0` is the character after `/`.
-    let inside = by_name.range(format!("{name}/")..format!("{name}0"));
-    let named = inside.chain(by_name.get_key_value(name));
-    let aliased =
-        Vec::from_iter(named.map(|(path, it)| (format!("{alias}{}", &path[name.len()..]), *it)));
-    by_name.extend(aliased);
-}
-
 pub struct Inputs {
     mapped: &'static Mapped,
     /// In the job's order, then the program's own file, and then the files that are in packs. The remote inputs
     /// have the places after these.
     contents: Vec<&'static [u8]>,
-    /// Each one's place in that order, by its relative path.
-    pub by_name: BTreeMap<String, usize>,
+    /// Each one's place in that order, by its name. Only the image's are left once the tree is built.
+    by_name: BTreeMap<String, usize>,
+    pub tree: InputTree,
     pub image: Option<ImageFiles>,
     file_attributes: BTreeMap<usize, Attributes>,
-    /// By relative path.
-    pub folder_attributes: BTreeMap<String, Attributes>,
+    /// When the newest file was changed. That dates the folders which have no time of their own.
+    pub newest_s: i64,
 }
 
 impl Inputs {
@@ -184,9 +174,9 @@ impl Inputs {
         let contents = mapped.files.iter().map(|file| file.contents).collect();
         let named = specs.iter().enumerate().filter(|(_, spec)| !spec.is_pack);
         let by_name = named.map(|(nth, spec)| (spec.name.clone(), nth)).collect();
-        let (image, file_attributes, folder_attributes) = Default::default();
+        let (tree, image, file_attributes) = Default::default();
         let mut this =
-            Self { mapped, contents, by_name, image, file_attributes, folder_attributes };
+            Self { mapped, contents, by_name, tree, image, file_attributes, newest_s: 0 };
         for (nth, spec) in specs.iter().enumerate().filter(|(_, spec)| spec.is_pack) {
             let no_pack = || io::Error::other(format!("{} is not a pack", spec.name));
             let pack = this.contents[nth];
@@ -205,21 +195,25 @@ impl Inputs {
         Ok(this)
     }
 
-    fn take_attributes(&mut self, specs: &[Input]) -> io::Result<()> {
-        self.by_name.remove(ATTRIBUTES);
-        let InputAttributes { by_name, aliases } =
-            self.decode(specs, ATTRIBUTES)?.unwrap_or_default();
-        for (name, attributes) in by_name {
-            match self.by_name.get(&name) {
-                Some(&nth) => self.file_attributes.insert(nth, attributes),
-                None => self.folder_attributes.insert(name, attributes),
-            };
+    fn build_tree(&mut self, specs: &[Input], behaviour: Behaviour) -> io::Result<()> {
+        let mut sent = InputAttributes::default();
+        if behaviour >= Behaviour::V2 {
+            self.by_name.remove(ATTRIBUTES);
+            sent = self.decode(specs, ATTRIBUTES)?.unwrap_or_default();
         }
-        for (alias, name) in aliases {
-            add_alias(&mut self.by_name, &name, &alias);
-            add_alias(&mut self.folder_attributes, &name, &alias);
-        }
+        let of_files =
+            self.by_name.iter().filter_map(|(name, &nth)| Some((nth, sent.by_name.remove(name)?)));
+        self.file_attributes.extend(of_files);
+        let times = self.by_name.values().filter_map(|&nth| Some(self.attributes(nth)?.modified_s));
+        self.newest_s = times.max().unwrap_or(0);
+        let files = self.by_name.extract_if(.., |name, _| !name.starts_with('/'));
+        self.tree = InputTree::new(files, sent, behaviour);
         Ok(())
+    }
+
+    pub fn folder_attributes(&self, path: &str) -> Option<Attributes> {
+        let in_image = || self.image.as_ref()?.manifest.folder_attributes.get(path);
+        self.tree.folder_attributes.get(path).or_else(in_image).copied()
     }
 
     fn list_remote(&mut self) {
@@ -282,6 +276,16 @@ impl Inputs {
     /// The place of the image's file at this real path.
     pub fn in_image(&self, path: &str) -> Option<usize> {
         [CODE, DATA].iter().find_map(|kind| self.by_name.get(&format!("{kind}{path}")).copied())
+    }
+
+    /// Where a listing shows the input.
+    pub fn path_of(&self, nth: usize) -> Option<&str> {
+        let mut given =
+            self.tree.first.iter().filter(|(_, it)| matches!(it, Given::File(it) if *it == nth));
+        given.next().map(|(path, _)| path.as_str()).or_else(|| {
+            let (name, _) = self.by_name.iter().find(|(_, it)| **it == nth)?;
+            name.strip_prefix(CODE).or(name.strip_prefix(DATA))
+        })
     }
 
     /// `None` if the client sent none.

@@ -26,6 +26,7 @@ mod file_cache;
 mod frame;
 pub mod host;
 mod image_files;
+mod input_tree;
 mod job_files;
 mod kernel;
 mod mapped_files;

@@ -4,7 +4,6 @@
 The job should run the version that the same command runs natively (N3). It runs the older one, says nothing, and succeeds.
 CONTROL=1 has no package in the user's folder.
 """
-# Expected to fail.
 import os
 from pathlib import Path
 
@@ -21,4 +20,4 @@ if not CONTROL:
     site = Path(native(PYTHON, "-c", "import site; print(site.getusersitepackages())")[1].strip())
     write({"six.py": "__version__ = '99.0'\n"}, site)
 write({"main.py": "import six\nprint(six.__version__)\n"})
-same_as_native([], PYTHON, "main.py", may_refuse=not CONTROL)
+same_as_native([], PYTHON, "main.py")

@@ -4,7 +4,6 @@
 A folder that only an input's path implies has the time 0, which a ZIP file cannot hold, so the job fails. So has a
 folder of an image. Promises N12 and N2.
 """
-# Expected to fail.
 from as_job import PYTHON, run, write
 from rig import SCRATCH, verdict
 

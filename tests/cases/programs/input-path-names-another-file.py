@@ -4,7 +4,6 @@
 The folder's base name `data` takes over the path `data/a.csv`, so the job reads the backup twice, with status 0 and no
 notice. It must read the file that was named by that path, or be refused. Promise N12.
 """
-# Expected to fail.
 from as_job import run, write
 from rig import SCRATCH, verdict
 
@@ -12,4 +11,4 @@ for folder, text in (("data", "new\n"), ("backup/data", "old\n")):
     (SCRATCH / folder).mkdir(parents=True)
     write(f"{folder}/a.csv", text)
 status, out, err = run(["cat", "data/a.csv", "backup/data/a.csv"], ["--input", "data/a.csv", "--input", "backup/data"])
-verdict((status, out) == (0, "new\nold\n") or (status, out) == (125, "") and "data" in err, f"status {status}, output {out!r}, and notices {err!r}")
+verdict((status, out) == (0, "new\nold\n"), f"status {status}, output {out!r}, and notices {err!r}")

@@ -4,7 +4,6 @@
 Each input also shows in the listing under its base name, as a second plain file. So a walk reads every input twice,
 and the count is doubled, with status 0 and no notice. Promise N12.
 """
-# Expected to fail.
 from as_job import run, shipping, write
 from rig import SCRATCH, verdict
 

@@ -4,7 +4,6 @@
 Natively `find` and `os.walk` pass over the link. In a job it is a real folder with a copy of each file, so the second
 run is counted twice, with status 0 and no notice. Promise N12.
 """
-# Expected to fail.
 from as_job import run, shipping, write
 from rig import SCRATCH, verdict
 
@@ -13,4 +12,4 @@ for name in ("run1", "run2"):
     write(f"data/{name}/rows.csv", "1\n" * 100)
 (SCRATCH / "data/latest").symlink_to("run2")
 status, out, err = run(["bash", "-c", "find data -type f -exec cat {} + | wc -l"], ["--input", "data", *shipping("find", "cat", "wc")])
-verdict((status, out) == (0, "200\n") or "latest" in err, f"status {status}; 200 rows were counted as {out.strip()}, with the notices {err!r}")
+verdict((status, out) == (0, "200\n"), f"status {status}; 200 rows were counted as {out.strip()}, with the notices {err!r}")

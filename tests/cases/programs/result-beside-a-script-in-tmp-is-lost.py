@@ -4,7 +4,6 @@
 In a job `$0` is the absolute path, so the script leaves /job for its shipped folder. That is said to be read-only, but
 under /tmp it is scratch. The write succeeds, and the job ends with status 0, no file and no notice. Promises N2 and C2.
 """
-# Expected to fail.
 import subprocess
 import tempfile
 from pathlib import Path

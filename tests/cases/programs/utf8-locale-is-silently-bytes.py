@@ -4,7 +4,6 @@
 It must give the native answers, or say on standard error that the locale is missing, as it does for any other locale.
 It works on bytes instead, with status 0 and no notice. Promises N1 and N20.
 """
-# Expected to fail.
 from as_job import natively, run, shipping
 from rig import skip, verdict
 
@@ -14,4 +13,4 @@ want = natively(command, env=env)[1].split()
 if want[0] != "8":
     skip("this machine has no C.UTF-8")
 status, out, err = run(command, shipping("wc", "sed", "grep"), env=env)
-verdict((status, out.split()) == (0, want) or "locale" in err, f"status {status}, answers {out.split()} for {want}, and notices {err!r}")
+verdict((status, out.split()) == (0, want), f"status {status}, answers {out.split()} for {want}, and notices {err!r}")

@@ -41,6 +41,8 @@ impl Tree {
     pub fn add_folder(&mut self, path: &Path) -> Result<(), Error> {
         let mut folders = vec![self.add(path)?];
         while let Some(folder) = folders.pop() {
+            let about = fs::metadata(&folder).map_err(Error::file(&folder))?;
+            self.manifest.folder_attributes.insert(text(&folder)?.into(), (&about).into());
             for inner in fs::read_dir(&folder).map_err(Error::file(&folder))? {
                 let inner = inner.map_err(Error::file(&folder))?.path();
                 match self.list(&inner)? {
@@ -51,6 +53,31 @@ impl Tree {
             }
         }
         Ok(())
+    }
+
+    /// Marks a file as withheld, unless it is listed. Nothing may be added afterwards.
+    pub fn withhold(&mut self, path: &Path) -> Result<(), Error> {
+        let Some((folder, name)) = path.to_str().and_then(|it| it.rsplit_once('/')) else {
+            return Ok(());
+        };
+        let folder = match self.manifest.folders.contains_key(folder) {
+            true => folder.into(),
+            false => text(&self.add(folder.as_ref())?)?.into(),
+        };
+        self.manifest
+            .folders
+            .entry(folder)
+            .or_default()
+            .entry(name.into())
+            .or_insert(Entry::Withheld);
+        Ok(())
+    }
+
+    /// Lists the links on the way to `path` if what it leads to is listed, and says whether that is so.
+    pub fn connect(&mut self, path: &Path) -> bool {
+        let is_listed =
+            |real: PathBuf| real.to_str().is_some_and(|it| self.manifest.entry(it).is_some());
+        path.canonicalize().is_ok_and(is_listed) && self.add(path).is_ok()
     }
 
     /// Lists one name in a folder that is listed. Devices, pipes and sockets are left out.

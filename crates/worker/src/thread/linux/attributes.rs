@@ -3,7 +3,7 @@
 use super::file_times::Time;
 use super::folders::PathArg;
 use super::objects::Object;
-use super::tree::{self, Node};
+use super::tree::Node;
 use super::{USER_ID, fail, machine::keep_user};
 use crate::thread::{Outcome, Thread};
 use serde::{Deserialize, Serialize};
@@ -185,9 +185,7 @@ impl Thread {
         let inputs = &self.program.files.inputs;
         match node {
             Node::Input(nth) => inputs.attributes(*nth),
-            Node::Folder(path) => {
-                inputs.folder_attributes.get(path.strip_prefix(tree::JOB_FOLDER)?).copied()
-            }
+            Node::Folder(path) => inputs.folder_attributes(path),
             _ => None,
         }
     }
@@ -214,6 +212,7 @@ pub fn identify(node: &Node) -> (u64, u32) {
         Node::Zero => (5, device),
         Node::Random => (6, device),
         Node::ProcFile => (7, libc::S_IFREG | 0o444),
+        Node::Withheld => (8, libc::S_IFREG | 0o555),
         Node::Input(nth) => (1 << 32 | *nth as u64, libc::S_IFREG | 0o444),
         Node::Written(file) => (1 << 48 | file, libc::S_IFREG | 0o644),
         Node::Object(id) => (1 << 56 | id, pipe),

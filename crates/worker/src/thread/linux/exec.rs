@@ -239,6 +239,9 @@ impl Thread {
         let found = self.follow(&real);
         self.note_search(path, found.is_ok());
         let node = found?;
+        if node == Node::Withheld {
+            return Err(super::folders::withheld(path));
+        }
         let is_file = matches!(node, Node::Input(_) | Node::Written(_)) && !self.is_pipe(&node);
         if !is_file || !self.may_execute(&node) {
             return fail(libc::EACCES);

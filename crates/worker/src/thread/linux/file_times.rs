@@ -129,6 +129,10 @@ impl Thread {
     pub(super) fn times_of(&self, node: &Node) -> [Time; 3] {
         let given =
             || self.attributes(node).map(|it| [[it.modified_s as u64, it.modified_ns.into()]; 3]);
-        self.system.file_times.by_node.get(node).copied().or_else(given).unwrap_or_default()
+        let is_dated = matches!(node, Node::Folder(_) | Node::Link { .. })
+            && self.behaves_as(tidewater_model::Behaviour::V3);
+        let implied =
+            [[if is_dated { self.program.files.inputs.newest_s as u64 } else { 0 }, 0]; 3];
+        self.system.file_times.by_node.get(node).copied().or_else(given).unwrap_or(implied)
     }
 }

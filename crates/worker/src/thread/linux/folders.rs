@@ -68,7 +68,15 @@ impl Thread {
         }
         let truncates = has(libc::O_TRUNC) && (writes || self.behaves_as(Behaviour::V3));
         let node = match self.follow(&path) {
-            Ok(_) if has(libc::O_CREAT | libc::O_EXCL) => return fail(libc::EEXIST),
+            Ok(_) if has(libc::O_CREAT | libc::O_EXCL) => {
+                if !self.state.process.tree.is_only_a_second_name(&path, &self.program.files.inputs)
+                {
+                    return fail(libc::EEXIST);
+                }
+                self.check_can_make(&path, fx)?;
+                self.create(path.clone(), mode)?
+            }
+            Ok(Node::Withheld) => return Err(withheld(&path)),
             Ok(Node::Link { .. }) if !has(libc::O_PATH) && !has(libc::O_DIRECTORY) => {
                 return fail(libc::ELOOP);
             }
@@ -268,6 +276,10 @@ impl Thread {
             (Node::Written(_) | Node::Input(_) | Node::Link { .. } | Node::Object(_), true) => {
                 fail(libc::ENOTDIR)
             }
+            (Node::Link { .. }, false) if self.program.files.inputs.tree.get(&path).is_some() => {
+                self.state.process.tree.hide_input(&path, &self.program.files.inputs);
+                Ok(0)
+            }
             // As a compressor does once it has finished.
             (Node::Input(_), false)
                 if self.is_writable(&path) && self.behaves_as(Behaviour::V2) =>
@@ -303,7 +315,7 @@ impl Thread {
             }
             (Ok(other), false) if self.state.process.tree.made[&from] == other => return Ok(0),
             (Ok(_), false) if self.state.process.tree.made.contains_key(&to) => {}
-            (Ok(Node::Link { .. }), _) => return fail(libc::EROFS),
+            (Ok(Node::Link { .. }), _) if !to.starts_with(JOB_FOLDER) => return fail(libc::EROFS),
             _ => self.check_can_make(&to, fx)?,
         }
         let tree = &self.state.process.tree;
@@ -380,13 +392,21 @@ impl Thread {
 
     /// Must come before anything is put at `path`.
     pub(super) fn record_files_in(&mut self, path: &str, fx: &mut Effects) -> Outcome<()> {
-        if path.starts_with(JOB_FOLDER) { ready(self.io.try_record_files(fx)) } else { Ok(()) }
+        let is_delivered = tree::delivered_name(path, &self.program.files.inputs).is_some();
+        if is_delivered { ready(self.io.try_record_files(fx)) } else { Ok(()) }
     }
 
     fn is_writable(&self, path: &str) -> bool {
         path.starts_with(JOB_FOLDER)
             || path.starts_with(SCRATCH_FOLDER)
             || path.starts_with(SHARED_MEMORY_FOLDER) && self.behaves_as(Behaviour::V2)
+    }
+
+    /// A result that was written in such a folder would pass for scratch, and be dropped.
+    fn is_shipped_into_scratch(&self, folder: &str) -> bool {
+        [SCRATCH_FOLDER, SHARED_MEMORY_FOLDER].iter().any(|top| folder.starts_with(top))
+            && !self.state.process.tree.made.contains_key(folder)
+            && self.behaves_as(Behaviour::V3)
     }
 
     pub(super) fn check_can_make(&mut self, path: &str, fx: &mut Effects) -> Outcome<()> {
@@ -398,6 +418,12 @@ impl Thread {
             return fail(libc::EROFS);
         }
         match self.find(&tree::join(path, ".."))? {
+            Node::Folder(folder) if self.is_shipped_into_scratch(&folder) => {
+                self.notice("write", || {
+                    format!("it cannot write {path}, since {folder} came with the job and is read-only: give a relative path")
+                });
+                fail(libc::EROFS)
+            }
             Node::Folder(_) if self.state.process.tree.made.len() < MOST_NAMES => Ok(()),
             Node::Folder(_) => {
                 self.unsupported(&format!("making over {MOST_NAMES} files"), libc::ENOSPC)
@@ -564,6 +590,14 @@ impl Thread {
         }
         fail(libc::ENAMETOOLONG)
     }
+}
+
+/// An error would let the program take the file for absent, and give another answer than it does natively.
+pub(super) fn withheld(path: &str) -> Stop {
+    let reason = format!(
+        "it needs {path}, which was not shipped; name a command or library with --with, or a package's folder with --image"
+    );
+    Stop::Exit(tidewater_model::Exit { status: 127, reason: Some(reason) })
 }
 
 /// A topic and a line, if the C library gives other answers in silence when it lacks this file.

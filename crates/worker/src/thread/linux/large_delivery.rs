@@ -4,7 +4,7 @@
 //! thread has in memory, is delivered from there.
 
 use super::fail;
-use super::tree::{JOB_FOLDER, Node};
+use super::tree::{Node, delivered_name};
 use crate::thread::{Outcome, Thread, ready};
 use std::collections::BTreeSet;
 use tidewater_protocol::chunks::{CHUNK_BYTES, Place, Step};
@@ -38,7 +38,10 @@ impl Thread {
 
     fn files_to_store(&self) -> impl Iterator<Item = u64> {
         self.state.process.tree.made.iter().filter_map(|(path, node)| match *node {
-            Node::Written(file) if path.starts_with(JOB_FOLDER) && self.has_chunks(file) => {
+            Node::Written(file)
+                if self.has_chunks(file)
+                    && delivered_name(path, &self.program.files.inputs).is_some() =>
+            {
                 Some(file)
             }
             _ => None,
@@ -77,15 +80,11 @@ impl Thread {
     pub(super) fn hand_over_length(&mut self, fx: &mut Effects) -> Outcome<()> {
         let tree = &self.state.process.tree;
         if let Some((path, Node::Written(file))) = tree.made.first_key_value()
-            && let Some(name) = path.strip_prefix(JOB_FOLDER)
+            && let Some(name) = delivered_name(path, &self.program.files.inputs)
             && self.has_chunks(*file)
             && !self.modes.is_length_handed_over
         {
-            ready(self.io.try_write(
-                &Stream::Length(name.into(), tree.contents[file].len),
-                &[0],
-                fx,
-            ))?;
+            ready(self.io.try_write(&Stream::Length(name, tree.contents[file].len), &[0], fx))?;
             self.modes.is_length_handed_over = true;
         }
         Ok(())

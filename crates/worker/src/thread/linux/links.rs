@@ -101,7 +101,9 @@ impl Thread {
     /// The absolute path, once it is known that something can be made there.
     pub(super) fn new_name(&mut self, path: PathArg, fx: &mut Effects) -> Outcome<String> {
         let (path, _) = self.resolve_name(path)?;
-        if self.find(&path).is_ok() {
+        let is_free =
+            self.state.process.tree.is_only_a_second_name(&path, &self.program.files.inputs);
+        if self.find(&path).is_ok() && !is_free {
             return fail(libc::EEXIST);
         }
         self.check_can_make(&path, fx).and(Ok(path))

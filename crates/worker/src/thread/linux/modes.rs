@@ -1,6 +1,6 @@
 //! The permissions of the files and folders that a thread makes. They are shown and delivered, but refuse it nothing.
 
-use super::tree::{self, JOB_FOLDER, Node};
+use super::tree::{self, Node, delivered_name};
 use crate::thread::{Outcome, Thread, ready};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -105,10 +105,10 @@ impl Thread {
             _ => return Ok(()),
         };
         let mode = self.modes.by_node.get(node).map_or(usual, |mode| mode.delivered);
-        if let Some(name) =
-            path.strip_prefix(JOB_FOLDER).filter(|_| mode != usual && !self.modes.is_handed_over)
+        if let Some(name) = delivered_name(path, &self.program.files.inputs)
+            .filter(|_| mode != usual && !self.modes.is_handed_over)
         {
-            ready(self.io.try_write(&Stream::Mode(name.into(), mode), &[0], fx))?;
+            ready(self.io.try_write(&Stream::Mode(name, mode), &[0], fx))?;
         }
         self.modes.is_handed_over = true;
         Ok(())

@@ -1,7 +1,7 @@
 //! Reading and writing, and the departure of written files when a thread exits.
 
 use super::fail;
-use super::tree::{Contents, JOB_FOLDER, Node};
+use super::tree::{Contents, Node, delivered_name};
 use crate::space::Block;
 use crate::thread::{Outcome, Stop, Thread, ready};
 use std::ops::Range;
@@ -145,7 +145,8 @@ impl Thread {
             | Node::Null
             | Node::Link { .. }
             | Node::Object(_)
-            | Node::ProcFile => {}
+            | Node::ProcFile
+            | Node::Withheld => {}
         }
         Ok(range.end - range.start)
     }
@@ -393,10 +394,12 @@ impl Thread {
             self.hand_over_length(fx)?;
             let tree = &mut self.state.process.tree;
             let Some((path, node)) = tree.made.first_key_value() else { return Ok(()) };
-            if let (Some(name), Node::Written(file)) = (path.strip_prefix(JOB_FOLDER), node) {
-                let (stream, contents) = (Stream::File(name.into()), &tree.contents[file]);
+            if let (Some(name), Node::Written(file)) =
+                (delivered_name(path, &self.program.files.inputs), node)
+            {
+                let (stream, contents) = (Stream::File(name.clone()), &tree.contents[file]);
                 if contents.len == 0 {
-                    ready(self.io.try_write(&Stream::EmptyFile(name.into()), &[0], fx))?;
+                    ready(self.io.try_write(&Stream::EmptyFile(name.clone()), &[0], fx))?;
                 }
                 while let Some((block, piece)) =
                     contents.pieces(tree.handed_over_bytes..contents.len).next()
@@ -405,7 +408,7 @@ impl Thread {
                     let bytes = &self.space.block_mut(block)[piece.start as usize..end as usize];
                     tree.handed_over_bytes += ready(self.io.try_write(&stream, bytes, fx))? as u64;
                 }
-                let (file, name) = (*file, name.to_owned());
+                let file = *file;
                 self.hand_over_chunks(file, &name, fx)?;
             }
             let tree = &mut self.state.process.tree;

@@ -5,19 +5,20 @@
 //! /tmp   scratch, which does not
 //! /dev   null, zero, random, urandom, shm, and the standard streams
 //! /proc  descriptions of the machine and of the thread's processes
-//! /…     the job's image, if it has one, wherever none of those has the name
+//! /…     the job's image, and inputs that were named from outside, wherever none of those has the name
 //! ```
 //!
 //! A written file's bytes lie in blocks of the thread's own extents, so they move and roll back
 //! with it. A [large one](super::large_files) goes on in chunks. Folders are implied by the paths of what they hold, and an input whose name ends in `/`
 //! implies one that is empty.
 
+use crate::input_tree::{Given, below};
 use crate::job_files::Inputs;
 use crate::space::Block;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use tidewater_model::image::{CODE, DATA, Entry, MOST_LINKS};
+use tidewater_model::image::{Entry, MOST_LINKS};
 
 pub const JOB_FOLDER: &str = "/job/";
 pub const PROGRAM_PATH: &str = "/proc/self/exe";
@@ -50,6 +51,8 @@ pub enum Node {
     Object(u64),
     /// One of the [files of `/proc`](super::proc_files). Only a copy of it is ever open.
     ProcFile,
+    /// An [`Entry::Withheld`], which is never open.
+    Withheld,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -117,6 +120,13 @@ impl Contents {
     }
 }
 
+/// The name under which a file that the thread leaves at `path` reaches its user, if it does.
+pub fn delivered_name(path: &str, inputs: &Inputs) -> Option<String> {
+    let delivers_scratch = inputs.image.as_ref().is_some_and(|it| it.manifest.delivers_scratch);
+    let as_scratch = || delivers_scratch.then(|| format!("tidewater-scratch{path}"));
+    path.strip_prefix(JOB_FOLDER).map(String::from).or_else(as_scratch)
+}
+
 impl Tree {
     pub fn new() -> Self {
         let (made, hidden, contents, last_missed, last_refused) = Default::default();
@@ -137,9 +147,11 @@ impl Tree {
         if let Some(node) = self.made.get(path) {
             return Some(node.clone());
         }
-        if let Some(&nth) = path.strip_prefix(JOB_FOLDER).and_then(|name| inputs.by_name.get(name))
-        {
-            return (!self.hidden.contains(path)).then_some(Node::Input(nth));
+        if let Some(given) = inputs.tree.get(path) {
+            return (!self.hidden.contains(path)).then(|| match given {
+                Given::File(nth) => Node::Input(*nth),
+                Given::Link(target) => Node::Link { path: path.into(), target: target[..].into() },
+            });
         }
         Some(match path {
             PROGRAM_PATH => Node::Input(inputs.program()),
@@ -150,12 +162,13 @@ impl Tree {
             "/dev/stdout" => Node::Stdout,
             "/dev/stderr" => Node::Stderr,
             "/" | "/job" | "/tmp" | "/dev" => Node::Folder(path.into()),
-            _ if self.below(&format!("{path}/"), inputs).next().is_some() => {
+            _ if self.below(&format!("{path}/"), inputs, true).next().is_some() => {
                 Node::Folder(path.into())
             }
             _ => match inputs.image.as_ref()?.manifest.entry(path)? {
                 Entry::Folder => Node::Folder(path.into()),
                 Entry::Link(target) => Node::Link { path: path.into(), target: target[..].into() },
+                Entry::Withheld => Node::Withheld,
                 Entry::File(_) if self.hidden.contains(path) => return None,
                 Entry::File(_) => Node::Input(inputs.in_image(path)?),
             },
@@ -174,7 +187,11 @@ impl Tree {
         follow_links(folder, path, follows_last, |real| match self.made.get(real) {
             Some(Node::Link { target, .. }) => Some(target),
             Some(_) => None,
-            None => inputs.image.as_ref()?.link_at(real),
+            None => match inputs.tree.get(real) {
+                Some(Given::Link(target)) if !self.hidden.contains(real) => Some(target),
+                Some(_) => None,
+                None => inputs.image.as_ref()?.link_at(real),
+            },
         })
     }
 
@@ -186,16 +203,7 @@ impl Tree {
             Node::Null => Some("/dev/null".into()),
             Node::Zero => Some("/dev/zero".into()),
             Node::Random => Some("/dev/urandom".into()),
-            Node::Input(nth) => {
-                let given = inputs
-                    .by_name
-                    .iter()
-                    .filter(|(_, it)| *it == nth)
-                    .max_by_key(|(name, _)| name.len());
-                let name = given?.0;
-                let in_image = name.strip_prefix(CODE).or(name.strip_prefix(DATA));
-                Some(in_image.map_or_else(|| format!("{JOB_FOLDER}{name}"), String::from))
-            }
+            Node::Input(nth) => inputs.path_of(*nth).map(String::from),
             _ => self.made.iter().find(|(_, it)| *it == node).map(|(path, _)| path.clone()),
         }
     }
@@ -203,24 +211,40 @@ impl Tree {
     /// The names in a folder, in order.
     pub fn list(&self, folder: &str, inputs: &Inputs) -> BTreeSet<String> {
         let prefix = format!("{}/", folder.trim_end_matches('/'));
-        self.below(&prefix, inputs)
+        let shows_second_names =
+            !prefix.starts_with(JOB_FOLDER) || self.is_only_a_second_name(folder, inputs);
+        self.below(&prefix, inputs, shows_second_names)
             .filter_map(|rest| rest.split('/').next().filter(|name| !name.is_empty()))
             .chain(inputs.image.iter().flat_map(|image| image.names_in(folder)))
             .filter(|name| self.find(&format!("{prefix}{name}"), inputs).is_some())
+            .filter(|name| {
+                shows_second_names
+                    || !self.is_only_a_second_name(&format!("{prefix}{name}"), inputs)
+            })
             .map(String::from)
             .collect()
     }
 
+    /// Such a name is free for whatever the thread makes.
+    pub fn is_only_a_second_name(&self, path: &str, inputs: &Inputs) -> bool {
+        !self.made.contains_key(path) && inputs.tree.is_only_a_second_name(path)
+    }
+
     /// What follows `prefix` in each path that starts with it.
-    fn below<'a>(&'a self, prefix: &'a str, inputs: &'a Inputs) -> impl Iterator<Item = &'a str> {
-        fn starting<'a, T>(
-            map: &'a BTreeMap<String, T>,
-            prefix: &'a str,
-        ) -> impl Iterator<Item = &'a str> {
-            map.range(prefix.to_string()..).map_while(move |(path, _)| path.strip_prefix(prefix))
-        }
-        let given = prefix.strip_prefix(JOB_FOLDER).map(|prefix| starting(&inputs.by_name, prefix));
-        starting(&self.made, prefix).chain(given.into_iter().flatten())
+    fn below<'a>(
+        &'a self,
+        prefix: &'a str,
+        inputs: &'a Inputs,
+        with_second_names: bool,
+    ) -> impl Iterator<Item = &'a str> {
+        let names = [&inputs.tree.first]
+            .into_iter()
+            .chain(with_second_names.then_some(&inputs.tree.second));
+        // Inputs alone do not put `job` in the top folder's listing.
+        let given = names
+            .flat_map(move |it| below(it, prefix))
+            .filter(move |rest| prefix != "/" || !rest.starts_with("job/"));
+        below(&self.made, prefix).chain(given)
     }
 
     /// How much the longest path that the thread has made inside `folder` adds to it.
@@ -245,7 +269,7 @@ impl Tree {
 
     /// To be called before something of the thread's own takes the place of `path`.
     pub fn hide_input(&mut self, path: &str, inputs: &Inputs) {
-        if path.strip_prefix(JOB_FOLDER).is_some_and(|name| inputs.by_name.contains_key(name))
+        if inputs.tree.get(path).is_some()
             || inputs.image.is_some() && inputs.in_image(path).is_some()
         {
             self.hidden.insert(path.into());

@@ -1,0 +1,203 @@
+//! Lists commands and folders in an image, with the interpreters and libraries that they need.
+
+use super::commands::{self, Commands};
+use super::executable::Executable;
+use super::libraries::Libraries;
+use super::tree::Tree;
+use super::{Files, LIBRARY_PATH, absolute, contents};
+use crate::{Error, Launch};
+use std::collections::BTreeSet;
+use std::path::{self, Path, PathBuf};
+use std::{env, fs, mem};
+use tidewater_model::image::{self, MOST_NESTED_SCRIPTS};
+
+/// The loader's list of where libraries are.
+const LOADER_CACHE: &str = "/etc/ld.so.cache";
+const LIBC: &str = "libc.so.6";
+/// It has a folder of libraries for each level of processor.
+const VARIANTS: &str = "glibc-hwcaps";
+
+pub struct Builder {
+    pub tree: Tree,
+    pub commands: Commands,
+    /// Where libraries are looked for on this machine.
+    pub library_path: Vec<PathBuf>,
+    /// The commands and their interpreters, as they were named.
+    pub executables: BTreeSet<PathBuf>,
+    /// Files that are opened by relative paths, and so must be inputs.
+    pub inputs: BTreeSet<PathBuf>,
+    pub libc_folders: BTreeSet<PathBuf>,
+    /// The most that any command loads.
+    pub libraries: usize,
+    pub has_fixed_programs: bool,
+    finds_commands: bool,
+}
+
+impl Builder {
+    pub fn new(launch: &Launch) -> Result<Self, Error> {
+        let given = launch.env.iter().find(|(name, _)| name == LIBRARY_PATH);
+        let list = given.map(|(_, value)| value.into()).or_else(|| env::var_os(LIBRARY_PATH));
+        let entries = list.iter().filter(|it| !it.is_empty()).flat_map(env::split_paths);
+        Ok(Self {
+            tree: Tree::default(),
+            commands: Commands::new(launch)?,
+            library_path: entries.flat_map(|it| path::absolute(Path::new(".").join(it))).collect(),
+            executables: BTreeSet::new(),
+            inputs: BTreeSet::new(),
+            libc_folders: BTreeSet::new(),
+            libraries: 0,
+            has_fixed_programs: false,
+            finds_commands: launch.find_commands,
+        })
+    }
+
+    /// Returns the code and the data that each of them adds.
+    pub fn add_folders(&mut self, paths: &[PathBuf]) -> Result<Vec<Files>, Error> {
+        let (others, mut folders) = (mem::take(&mut self.tree.files), Vec::new());
+        for path in paths {
+            self.tree.add_folder(path)?;
+            let mut files = mem::take(&mut self.tree.files);
+            folders.push(files.extract_if(.., |name, _| image::is_code(name)).collect::<Files>());
+            folders.push(files);
+        }
+        self.tree.files = others;
+        let code = folders.iter().flatten().filter(|(name, _)| image::is_code(name));
+        // A folder may well have plugins that cannot be loaded here, so what they lack is no error.
+        let needed = Libraries::of(code.map(|(_, path)| path), &self.library_path)?;
+        self.add_libraries(&needed).and(Ok(folders))
+    }
+
+    /// Adds files and folders, and returns what the folders add.
+    pub fn add_all(&mut self, paths: Vec<PathBuf>) -> Result<Vec<Files>, Error> {
+        let (folders, files): (Vec<_>, Vec<_>) = paths.into_iter().partition(|path| path.is_dir());
+        for path in &files {
+            self.tree.add(path)?;
+        }
+        self.add_libraries_of(&files)?;
+        self.add_folders(&folders)
+    }
+
+    /// Adds what the compiled modules among `files` need.
+    pub fn add_libraries_of(&mut self, files: &[PathBuf]) -> Result<(), Error> {
+        let code = files.iter().filter(|path| path.extension().is_some_and(|it| it == "so"));
+        let real = Vec::from_iter(code.flat_map(fs::canonicalize));
+        self.add_libraries(&Libraries::of(&real, &self.library_path)?)
+    }
+
+    /// Returns the ELF file that it begins in.
+    pub fn add_command(&mut self, path: &Path, depth: usize) -> Result<PathBuf, Error> {
+        self.commands.used.extend(path.parent().map(Path::to_owned));
+        self.add_executable(path, depth)
+    }
+
+    /// A word may be a command's name only by chance, so one that cannot be shipped is no error.
+    pub fn add_commands_in(&mut self, text: &str) {
+        for word in commands::words(text) {
+            if let Ok(path) = self.commands.search(word.as_ref())
+                && !self.executables.contains(&path)
+            {
+                _ = self.add_command(&path, 0);
+            }
+        }
+    }
+
+    /// The same, but it does not join the job's `PATH`.
+    pub fn add_executable(&mut self, path: &Path, depth: usize) -> Result<PathBuf, Error> {
+        let refuse = |why: &str| Error::Invalid(format!("cannot run {}: {why}", path.display()));
+        let kind = Executable::read(path)?;
+        let real = self.tree.add(path)?;
+        self.executables.insert(path.into());
+        self.has_fixed_programs |= kind.is_fixed();
+        match kind {
+            Executable::Static { .. } => Ok(real),
+            Executable::Dynamic { loader, .. } => {
+                let needed = Libraries::of([&real], &self.library_path)?;
+                if let Some(name) = needed.missing.first() {
+                    return Err(refuse(&format!(
+                        "it needs {name}, which is not found here; install it, or set {LIBRARY_PATH}"
+                    )));
+                }
+                if let Some(loader) = loader {
+                    let added = self.tree.add(&absolute(&loader)?);
+                    added.map_err(|error| refuse(&format!("its loader is missing: {error}")))?;
+                }
+                self.add_libraries(&needed)?;
+                self.libraries = self.libraries.max(needed.found.len());
+                Ok(real)
+            }
+            Executable::Script { .. } if depth == MOST_NESTED_SCRIPTS => {
+                Err(refuse("too many scripts name one another as their interpreters"))
+            }
+            Executable::Script { interpreter, argument } => {
+                if !interpreter.is_absolute() || !interpreter.is_file() {
+                    return Err(refuse(&format!(
+                        "its interpreter {interpreter:?} is not the absolute path of a file"
+                    )));
+                }
+                let program = self.add_executable(&interpreter, depth + 1)?;
+                let words = argument.iter().flat_map(|it| it.split_whitespace());
+                let mut names = words.filter(|it| !it.starts_with('-') && !it.contains('='));
+                let name = names.next().filter(|_| interpreter.ends_with("env")).map(Path::new);
+                if let Some(name) = name {
+                    let command = self.commands.search(name)?;
+                    self.add_command(&command, depth + 1)?;
+                }
+                // Its user cannot be expected to know that an installed command, such as zcat, runs others.
+                let is_installed = path.parent().is_some_and(|it| it.ends_with("bin"));
+                if commands::is_shell(name.unwrap_or(&interpreter))
+                    && (is_installed || self.finds_commands)
+                {
+                    self.add_commands_in(&String::from_utf8_lossy(
+                        &fs::read(path).map_err(Error::file(path))?,
+                    ));
+                }
+                Ok(program)
+            }
+            Executable::Other => Err(refuse(
+                "it is neither a script that begins with `#!` nor a whole ELF file for x86-64",
+            )),
+        }
+    }
+
+    fn add_libraries(&mut self, needed: &Libraries) -> Result<(), Error> {
+        let mut extras = Vec::new();
+        for path in &needed.found {
+            if path.is_relative() {
+                self.inputs.insert(path.clone());
+                continue;
+            }
+            self.tree.add(path)?;
+            let (Some(folder), Some(name)) = (path.parent(), path.file_name()) else { continue };
+            // The job may see another level of processor than this machine's.
+            let folder = folder
+                .parent()
+                .filter(|it| it.ends_with(VARIANTS))
+                .and_then(Path::parent)
+                .unwrap_or(folder);
+            extras.extend(
+                contents(&folder.join(VARIANTS)).chain([folder.into()]).map(|it| it.join(name)),
+            );
+            if name == LIBC && self.libc_folders.insert(folder.into()) {
+                // glibc loads its unwinder only once a pthread exits or is cancelled.
+                let folders = self.library_path.iter().map(PathBuf::as_path).chain([folder]);
+                extras.extend(
+                    folders.map(|it| it.join("libgcc_s.so.1")).chain([LOADER_CACHE.into()]),
+                );
+            }
+        }
+        extras
+            .iter()
+            .filter(|path| path.is_file())
+            .try_for_each(|path| self.tree.add(path).map(drop))
+    }
+
+    /// What `dlopen` could find in the user's own folders of libraries.
+    pub fn plugins(&self) -> Vec<PathBuf> {
+        let folders = self.library_path.iter().filter(|it| !it.join(LIBC).exists());
+        let is_library = |name: &str| name.ends_with(".so") || name.contains(".so.");
+        folders
+            .flat_map(|it| contents(it))
+            .filter(|it| it.to_str().is_some_and(is_library) && it.is_file())
+            .collect()
+    }
+}

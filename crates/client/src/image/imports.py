@@ -1,0 +1,284 @@
+"""Says which files this interpreter needs for a job. It answers python.rs's `Question` with its `Needs`, in JSON.
+
+The interpreter's own path, finders and parser are used, and none of the job's code is run. A machine may have gigabytes of packages, so
+only those that may be imported go, each of them whole. The others are withheld, so that none passes for absent.
+"""
+
+from __future__ import annotations
+
+import os
+import sys
+
+LIBRARY = os.path.dirname(os.__file__)
+PATH = [entry for entry in sys.path if entry]
+# A module of the user's may have the name of one that is imported below.
+sys.path[:] = [entry for entry in PATH if entry == LIBRARY or entry.endswith("lib-dynload")]
+
+import ast
+import contextlib
+import functools
+import importlib.machinery
+import itertools
+import json
+import re
+import site
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+# No import of a package reaches these parts of it, and they import much else.
+UNIMPORTED = {"__pycache__", "_examples", "conftest.py", "distutils", "setup.py", "test", "testing", "tests"}
+SUFFIXES = tuple(importlib.machinery.all_suffixes())
+DYNAMIC = ("import_module", "__import__", "find_spec", "run_module", "import_optional_dependency")
+NAMED_IN_A_CALL = re.compile(rf"""(?:{"|".join(DYNAMIC)})\(\s*["'](\w+)""")
+FUNCTION = re.compile(r"^([ \t]*)def .*\n(?:\1[ \t)].*\n|\n)*", re.MULTILINE)
+LONGEST_READ_BYTES = 16 << 20
+SMALL_PACKAGE_BYTES = 1 << 20
+DEEPEST_NAMESPACE = 3
+# How sure an import is. One inside a function is a step less sure than its module, or most packages would bring all others.
+# An unlikely package goes only if it is small.
+CERTAIN, POSSIBLE, UNLIKELY = 2, 1, 0
+
+
+def read(path: Path) -> str:
+    """Empty if it cannot be read, which is reported if it is shipped."""
+    with contextlib.suppress(OSError), path.open("rb") as file:
+        return file.read(LONGEST_READ_BYTES).decode("latin-1" if path.suffix == ".so" else "utf-8-sig", "replace").replace("\r", "").replace("\\\n", " ")
+    return ""
+
+
+@functools.lru_cache(None)
+def listing(folder: Path) -> dict[str, list[Path]]:
+    """What a folder holds, by the first word of each name."""
+    found: dict[str, list[Path]] = {}
+    with contextlib.suppress(OSError):
+        for name in os.listdir(folder):
+            found.setdefault(re.split(r"\W", name)[0], []).append(folder / name)
+    return found
+
+
+def entries(folder: Path) -> Iterator[Path]:
+    return (path for paths in listing(folder).values() for path in paths)
+
+
+def modules_of(path: Path) -> Iterator[Path]:
+    if os.path.isfile(path):
+        yield path
+    for folder, inner, names in os.walk(path):
+        inner[:] = [name for name in inner if name.isidentifier() and name not in UNIMPORTED]
+        yield from (Path(folder, name) for name in names if name.endswith(SUFFIXES) and name not in UNIMPORTED)
+
+
+def candidates(name: str, folder: Path) -> Iterator[Path]:
+    """The module's files and its package, which needs no `__init__.py`."""
+    for path in listing(folder).get(name, []):
+        if path.name[len(name) :] in ("", *SUFFIXES) and os.path.isdir(path) == (path.name == name) and any(modules_of(path)):
+            yield path
+
+
+def first_files(folder: Path, depth: int = 0) -> Iterator[Path]:
+    """The file that each import from this folder would open first."""
+    for name, paths in listing(folder).items():
+        for path in paths if name.isidentifier() and name != "__pycache__" else []:
+            if path.name[len(name) :] in SUFFIXES:
+                yield path
+            elif path.name == name and os.path.isfile(path / "__init__.py"):
+                yield path / "__init__.py"
+            elif path.name == name and depth < DEEPEST_NAMESPACE:
+                yield from first_files(path, depth + 1)
+
+
+def is_small(path: Path) -> bool:
+    left = SMALL_PACKAGE_BYTES
+    for file in filter(os.path.isfile, path.rglob("*") if path.is_dir() else [path]):
+        left -= file.stat().st_size
+        if left < 0:
+            return False
+    return True
+
+
+def mentions(text: str) -> Iterator[str]:
+    """What a text may import, even from within a shell's quotes."""
+    text = "\n".join(line for line in text.split("\n") if "import" in line)
+    for source, names in re.findall(r"""(?:^|[;:"']|-c )[ \t]*(?:from[ \t]+(\w+)[\w.]*[ \t]+import|import[ \t]+([\w., \t]+))""", text, re.MULTILINE):
+        yield from re.findall(r"(?:^|,)\s*(\w+)", source or names)
+
+
+def names_in_binary(text: str) -> set[tuple[str, str]]:
+    """The strings that could be modules' names, each split at its first dot."""
+    return set(re.findall(r"\0([A-Za-z_]\w{2,})(\.[\w.]+)?(?=\0)", text, re.ASCII))
+
+
+def last_name(node: ast.AST) -> str:
+    return getattr(node, "attr", getattr(node, "id", ""))
+
+
+def is_false_on_import(test: ast.AST) -> bool:
+    is_main = isinstance(test, ast.Compare) and isinstance(test.ops[0], ast.Eq) and getattr(test.comparators[0], "value", None) == "__main__"
+    return is_main or last_name(test) == "TYPE_CHECKING"
+
+
+def imports(text: str) -> Iterator[tuple[str, bool]]:
+    """Each top-level module that a source imports, and whether only a function does."""
+    try:
+        unread: list[tuple[ast.AST, bool]] = [(ast.parse(text), False)]
+    except (SyntaxError, ValueError, RecursionError):
+        yield from ((name, False) for name in mentions(text))
+        return
+    while unread:
+        node, is_deferred = unread.pop()
+        inner: Iterable[ast.AST] = ast.iter_child_nodes(node)
+        names: list[object] = []
+        if isinstance(node, ast.Import):
+            names = [alias.name for alias in node.names]
+        elif isinstance(node, ast.ImportFrom) and not node.level:
+            names = [node.module]
+        elif isinstance(node, ast.Call) and last_name(node.func) in DYNAMIC:
+            names = [getattr(argument, "value", None) for argument in node.args[:1]]
+        elif isinstance(node, ast.If) and is_false_on_import(node.test):
+            inner = node.orelse
+        yield from ((name.partition(".")[0], is_deferred) for name in names if isinstance(name, str))
+        is_deferred |= isinstance(node, (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda))
+        unread += [(child, is_deferred) for child in inner]
+
+
+class Search:
+    def __init__(self) -> None:
+        given = [entry or "." for entry in os.environ["PYTHONPATH"].split(":")] if os.environ.get("PYTHONPATH") else []
+        spellings = {os.path.abspath(entry): entry for entry in given}
+        self.library = list(map(Path, sys.path))
+        self.path = [Path(spellings.get(entry, entry)) for entry in PATH if entry not in sys.path]
+        self.shipped = {*self.library, *filter(os.path.isfile, self.path)}
+        self.compiled: set[Path] = set()
+        self.levels: dict[str, int] = {}
+        self.own: set[tuple[Path, Path]] = set()
+        self.metadata: dict[str, list[Path]] = {}
+        for path in (path for folder in self.path for path in entries(folder)):
+            if path.suffix == ".pth" and os.path.isfile(path) and path.parent.name.endswith("-packages"):
+                self.shipped.add(path)
+            elif path.suffix in (".dist-info", ".egg-info"):
+                for name in set(re.findall(r"^\w+", f"{path.name.lower()}\n{read(path / 'top_level.txt') or read(path / 'RECORD')}", re.MULTILINE)):
+                    self.metadata.setdefault(name, []).append(path)
+        # Finders that were installed may import their own packages.
+        sys.path += [entry for entry in PATH if entry not in spellings]
+
+    def locate(self, name: str) -> list[Path]:
+        """Every installed module of this name, so that the job chooses among them as it would here."""
+        found = [path for folder in self.path for path in candidates(name, folder)]
+        for finder in sys.meta_path:
+            if not getattr(finder, "__module__", "").startswith("_frozen_importlib"):
+                with contextlib.suppress(Exception):
+                    spec = finder.find_spec(name, None)
+                    if spec:
+                        found += map(Path, filter(os.path.exists, spec.submodule_search_locations or [spec.origin or ""]))
+        return found
+
+    def add_installed(self, names: Iterable[str]) -> None:
+        wanted = {name for name in names if self.is_news(name, CERTAIN)}
+        self.levels.update(dict.fromkeys(wanted, CERTAIN))
+        while wanted:
+            level, name = max((self.levels[name], name) for name in wanted)
+            wanted.remove(name)
+            found = self.locate(name)
+            if level > UNLIKELY or all(map(is_small, found)):
+                self.shipped.update(found)
+                of_modules = (self.needs_of(file, level) for path in found for file in modules_of(path))
+                for need, doubt in itertools.chain(self.add_metadata(name), *of_modules):
+                    if self.is_news(need, level - doubt):
+                        self.levels[need] = max(level - doubt, UNLIKELY)
+                        wanted.add(need)
+
+    def is_news(self, name: str, level: int) -> bool:
+        """Whether it is installed, and has not been wanted as surely before."""
+        if name not in self.levels:
+            self.levels[name] = -1 if name.isidentifier() and self.locate(name) else CERTAIN
+        return self.levels[name] < max(level, UNLIKELY)
+
+    def add_metadata(self, name: str) -> Iterator[tuple[str, int]]:
+        """Ships what was installed with a package, such as a wheel's libraries, and yields what it requires."""
+        for path in self.metadata.get(name, []):
+            beside = {path.parent / top for top in re.findall(r"^(\w+\.[\w.]+)/", read(path / "RECORD"), re.MULTILINE)}
+            self.shipped.update(filter(os.path.exists, [path, path.with_name(f"{name}.libs"), *beside]))
+            for need in re.findall(r"^Requires-Dist: ([\w-]+)(?!.*extra)", read(path / "METADATA"), re.MULTILINE):
+                yield need.lower().replace("-", "_"), 1
+
+    def needs_of(self, file: Path, level: int) -> Iterator[tuple[str, int]]:
+        """What a module may import, each with the steps by which that is less sure than the module itself."""
+        text = read(file)
+        if file.suffix == ".so":
+            self.compiled.add(file)
+            yield from ((name, 1 if rest else 2) for name, rest in names_in_binary(text) if any(name in listing(it) for it in self.path))
+            return
+
+        def has_news(part: str, level: int) -> bool:
+            return any(self.is_news(name, level) for name in (*mentions(part), *NAMED_IN_A_CALL.findall(part)))
+
+        # Parsing is slow, and most modules import nothing new.
+        if has_news(text, level) and (has_news(text, level - 1) or has_news(FUNCTION.sub("", text), level)):
+            yield from imports(text)
+
+    def add_own_file(self, file: Path, folder: Path) -> None:
+        if (file, folder) in self.own:
+            return
+        self.own.add((file, folder))
+        if file.suffix == ".so":
+            self.compiled.add(file)
+            self.add_own_names({name for name, _ in names_in_binary(read(file))}, [folder])
+        else:
+            self.add_own_text(read(file), folder)
+
+    def add_own_text(self, text: str, folder: Path) -> None:
+        """The user's code finds modules in `folder` too. Those cannot be withheld, so any that it may import goes."""
+        names, folders = {*mentions(text), *(name for name, _ in imports(text))}, [folder]
+        names.update(re.findall(r"""[\s"']-[bBEIOqsSu]*m[\s"',]*(\w+)""", f" {text}"))
+        strings = set(re.findall(r"""["']([\w./-]+)["']""", text))
+        if "sys.path" in text:
+            starts = [folder, folder / "..", Path()]
+            folders += filter(os.path.isdir, {Path(os.path.normpath(start / string)) for start in starts for string in {".", *strings}})
+        if any(call in text for call in DYNAMIC):
+            names |= {string.partition(".")[0] for string in strings}
+            names |= {re.split(r"\W", str(path.relative_to(folder)))[0] for path in first_files(folder, DEEPEST_NAMESPACE)}
+        self.add_own_names(set(filter(str.isidentifier, names)), folders)
+
+    def add_own_names(self, names: set[str], folders: list[Path]) -> None:
+        self.add_installed(names)
+        for folder in folders:
+            for path in (path for name in names for path in candidates(name, folder)):
+                self.shipped.add(path)
+                for file in modules_of(path):
+                    self.add_own_file(file, folder)
+
+    def add_loaded(self) -> None:
+        """Ships what `.pth` files, `sitecustomize` and finders have imported here, as they will in the job."""
+        for name, module in list(sys.modules.items()):
+            if "." not in name and vars(module or object).get("__file__"):
+                self.shipped.update(path for folder in self.path for path in candidates(name, folder))
+
+
+def answer(script: str | None, sources: list[str], stdin: str | None, arguments: list[str]) -> dict[str, object]:
+    search = Search()
+    # Each thread would deliver its own compiled copies of the modules that are inputs.
+    variables = {"PYTHONDONTWRITEBYTECODE": "1"}
+    variables.update((name, os.environ[name]) for name in ("PYTHONPATH", "PYTHONHOME", "PYTHONNOUSERSITE", "PYTHONSAFEPATH") if name in os.environ)
+    if site.USER_SITE in PATH:
+        variables["PYTHONUSERBASE"] = site.getuserbase()
+    search.shipped.update(filter(os.path.isfile, [Path(sys.prefix, "pyvenv.cfg")]))
+    for text in " ".join(arguments), read(Path(stdin or os.devnull)):
+        search.add_own_text(text, Path())
+    for file in map(Path, sources):
+        search.add_own_file(file, (file.resolve() if file.is_absolute() else file).parent)
+    if script:
+        main = Path(script)
+        search.shipped.add(main)
+        folder = main if main.is_dir() else (main.resolve() if main.is_symlink() else main).parent
+        for file in modules_of(main):
+            search.add_own_file(file, folder)
+        # An input is a copy, so the job cannot follow the link to its neighbours.
+        if folder.is_absolute() and not main.is_absolute():
+            variables["PYTHONPATH"] = ":".join(filter(None, [str(folder), variables.get("PYTHONPATH")]))
+    search.add_loaded()
+    withheld = (path for folder in search.path if folder.is_absolute() for path in first_files(folder))
+    paths = {"shipped": search.shipped, "compiled": (path for path in search.compiled if not path.is_absolute()), "withheld": withheld}
+    return {"variables": variables, **{key: sorted(map(str, value)) for key, value in paths.items()}}
+
+
+print("\n" + json.dumps(answer(**json.load(sys.stdin.buffer))))

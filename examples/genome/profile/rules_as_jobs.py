@@ -1,0 +1,32 @@
+"""Snakemake, except that a command which a rule gives to the shell goes to run_command.py."""
+
+import importlib
+import inspect
+import json
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+
+snakemake = importlib.import_module("snakemake")
+RUN_COMMAND = Path(__file__).resolve().with_name("run_command.py")
+
+
+def start(command: str, **options: Any) -> "subprocess.Popen[Any]":
+    caller = inspect.stack(0)[2].frame.f_locals
+    if not caller.get(snakemake.common.RULEFUNC_CONTEXT_MARKER):
+        return subprocess.Popen(command, **options)
+    files = {kind: list(map(str, caller[kind])) for kind in ("input", "output", "log")}
+    step = {"rule": caller["rule"], "shell": options.pop("executable", "/bin/sh"), "command": command}
+    with tempfile.TemporaryFile("w+") as description:
+        json.dump(step | {"inputs": files["input"], "products": files["output"] + files["log"]}, description)
+        description.seek(0)
+        options.update(shell=False, stdin=description)
+        return subprocess.Popen([sys.executable, str(RUN_COMMAND)], **options)
+
+
+# Snakemake 7 has no hook for this, and only here are the command, its variables and its rule's files all known.
+vars(sys.modules["snakemake.shell"])["sp"] = SimpleNamespace(**vars(subprocess) | {"Popen": start})
+snakemake.main()
