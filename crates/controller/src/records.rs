@@ -71,6 +71,8 @@ pub enum Key {
     Publication(JobId),
     /// `u32`: the task of this array that began to publish after so many others.
     Publisher(JobId, usize),
+    /// `Vec<(TenantId, f64)>`: the part of the cluster that each tenant is used to.
+    UsualParts,
 }
 
 /// Ids are never used twice, even after what they named is gone.
@@ -227,6 +229,7 @@ fn released_format() {
         .extensible::<Publication>("Publication")
         .extensible::<u32>("Publisher")
         .extensible::<tidewater_protocol::chunks::Volume>("Volume")
+        .extensible::<Vec<(TenantId, f64)>>("UsualParts")
         .keys::<Key>("key")
         .assert_reads_released("catalog");
 }

@@ -145,6 +145,7 @@ mod tests {
                 to: NodeId(to),
                 threads,
                 named: named.iter().copied().map(ThreadId).collect(),
+                is_exact: false,
             })
             .collect();
         let hands: Vec<Vec<_>> = deal(candidates.collect(), &orders)
@@ -186,7 +187,14 @@ mod tests {
             is_notable: false,
             warm: vec![],
         };
-        let order = Order { id: 0, job: JobId(0), to: NodeId(0), threads: 1, named: vec![] };
+        let order = Order {
+            id: 0,
+            job: JobId(0),
+            to: NodeId(0),
+            threads: 1,
+            named: vec![],
+            is_exact: false,
+        };
         assert_eq!(deal(Vec::from_iter((0..3).map(thread)), &[order]), [[ThreadId(1)]]);
     }
 

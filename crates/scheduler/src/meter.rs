@@ -63,11 +63,20 @@ impl Meter {
     }
 
     /// The CPUs that each counted thread uses. The worker's word only divides up the kernel's.
-    /// Threads that do not wait for one another all want as much, so then none is listed.
+    /// Threads that do not wait for one another all want as much, so then none is listed, unless some always sleep.
     pub fn thread_cpus(&self, threads: u64) -> BTreeMap<ThreadId, f64> {
-        let counted = ratio(self.threads.len() as f64, threads as f64).min(1.0);
+        let awake = self.threads.values().filter(|it| it.1 > 1e-4).count() as f64;
+        let has_sleepers = awake < threads as f64
+            && (self.activity.runnable - awake).abs() < 0.5
+            && !Self::sees_waits(self.activity);
+        let counted = if has_sleepers {
+            1.0
+        } else {
+            ratio(self.threads.len() as f64, threads as f64).min(1.0)
+        };
         let scale = ratio(counted * self.activity.cpus, self.threads.values().map(|it| it.1).sum());
-        let listed = self.threads.iter().filter(|_| Self::sees_waits(self.activity));
+        let listed =
+            self.threads.iter().filter(|_| has_sleepers || Self::sees_waits(self.activity));
         listed.map(|(&thread, &(_, mean))| (thread, scale * mean)).collect()
     }
 }

@@ -6,7 +6,6 @@ would give 0.75 and 0.25.
 
 Instead all 8 stay on the first node for good, since every node has 8 of the job's threads. The tenants get 1 and 2 CPUs.
 The control has only the 8 busy ranks."""
-# Expected to fail.
 # Runs alone.
 from share_rig import *
 

@@ -6,7 +6,6 @@ one CPU each and links of 1 Gbit/s. The tenant has weight 9, beside one of weigh
 
 Instead no rank ever moves, and it has under 2 CPUs for as long as it runs. The light tenant has 1 CPU for its 0.3, but is not
 judged, since it also takes the gaps at the barriers. In the control the ranks hold 1 MiB."""
-# Expected to fail.
 # Runs alone.
 from share_rig import *
 

@@ -6,7 +6,6 @@ of them on the first node. It is due 1.5 CPUs, and needs no move for that: no ot
 
 Instead the first node keeps over 1 CPU idle for the tenant that is not there, and not for the documented 10 s but for good.
 The tenant with small threads gets under 1 CPU. In the control the other tenant has five threads."""
-# Expected to fail.
 # Runs alone.
 from share_rig import *
 

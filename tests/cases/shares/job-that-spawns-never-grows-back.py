@@ -5,7 +5,6 @@ weight 3, beside one of weight 1, on two nodes of one CPU. One node is drained a
 0.5 CPUs, which three busy ranks on each node would give.
 
 Instead the six stay on one node for good, and each tenant gets 1 CPU. In the control the seventh rank spawns nothing."""
-# Expected to fail.
 # Runs alone.
 from share_rig import *
 

@@ -5,7 +5,6 @@ threads, and one of weight 1 starts a single thread, which goes to the small nod
 thread is due a whole CPU. It would have that on the large node, with one of the three on the small one.
 
 Instead it stays where it is for good, with 0.25 CPUs. In the control the weights are equal from the start."""
-# Expected to fail.
 # Runs alone.
 from share_rig import *
 

@@ -5,7 +5,6 @@ CPU, shrinks onto two nodes. The controller is then killed and started again, wh
 
 The borrower should stay on two nodes, or soon be back on them. Instead it is spread over all four again, and stays so for as long
 as the owner runs. The control leaves the controller alone."""
-# Expected to fail.
 # Runs alone.
 from share_rig import *
 

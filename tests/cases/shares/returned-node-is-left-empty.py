@@ -5,7 +5,6 @@ drained and undrained. Each tenant is then due 0.67 CPUs, which one thread on ea
 
 Instead all six threads stay on the first node for good, and the second stands empty. Each tenant gets 0.42 CPUs.
 The control drains nothing."""
-# Expected to fail.
 # Runs alone.
 from share_rig import *
 

@@ -6,7 +6,6 @@ sleeper went to the second node, which has 3 GiB free, two of the large threads 
 
 Instead the large threads are evicted to the second node and never come back. Their tenant gets under 1 CPU, and so does the other.
 In the control the sleepers hold 1 MiB."""
-# Expected to fail.
 # Runs alone.
 from share_rig import *
 

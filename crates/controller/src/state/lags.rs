@@ -1,4 +1,4 @@
-//! Saves what each tenant is owed, so that a change of leader forgives nothing, and warns the
+//! Saves what each tenant is owed and is used to, so that a change of leader forgets neither, and warns the
 //! operator of a tenant that is owed as much as can be.
 
 use super::State;
@@ -13,6 +13,7 @@ const SAVE_EVERY: Duration = Duration::from_secs(1);
 pub struct Lags {
     due_at: Duration,
     saved: Vec<(TenantId, f64)>,
+    usual_parts: Vec<(TenantId, f64)>,
     starved: BTreeSet<TenantId>,
 }
 
@@ -37,13 +38,23 @@ impl State {
             self.writes.put(Key::Lags, &lags);
             self.lags.saved = lags;
         }
+        let mut parts = planner.usual_parts();
+        parts.iter_mut().for_each(|(_, part)| *part = (*part * 100.0).round() / 100.0);
+        parts.retain(|(_, part)| *part != 0.0);
+        let shares = planner.shares();
+        if parts != self.lags.usual_parts
+            && shares.iter().any(|it| it.demand_now_cpus > it.entitled_now_cpus)
+        {
+            self.writes.put(Key::UsualParts, &parts);
+            self.lags.usual_parts = parts;
+        }
         if self.has_unsaved() {
             self.batch.lags_at = Some(self.now);
         } else if self.published.batch >= self.newest_batch() {
             self.published.lags_at = Some(self.now);
         }
 
-        let starved = planner.shares().into_iter().filter(|share| share.is_starved());
+        let starved = shares.into_iter().filter(|share| share.is_starved());
         let starved = BTreeSet::from_iter(starved.map(|share| share.tenant));
         for &tenant in starved.difference(&self.lags.starved) {
             tracing::warn!(

@@ -145,6 +145,9 @@ impl State {
                 self.stores.publishers.entry(id).or_default().push(decode(value)?)
             }
             Key::Lags => self.planner.present().inherit_lags(&decode::<Vec<_>>(value)?),
+            Key::UsualParts => {
+                self.planner.present().inherit_usual_parts(&decode::<Vec<_>>(value)?)
+            }
             Key::Thread(key) => {
                 entries.entry(key.job).or_default().push((key.thread, decode(value)?));
             }

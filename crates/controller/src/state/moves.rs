@@ -162,7 +162,14 @@ impl State {
         let (job, to) = (pending.job, pending.to);
         let tenant = self.jobs[&job].submission.job.tenant;
         for (from, threads) in self.by_owner(pending, usize::MAX) {
-            let order = Order { id: 0, job, to, threads: threads.len() as u64, named: Vec::new() };
+            let order = Order {
+                id: 0,
+                job,
+                to,
+                threads: threads.len() as u64,
+                named: Vec::new(),
+                is_exact: true,
+            };
             self.remember(Issued { from, tenant, order, reason: "asked for by hand".into() });
         }
     }

@@ -17,7 +17,7 @@ use crate::parameters::{
     USABLE_MEMORY, WIDTH, ratio, smooth,
 };
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use tidewater_model::Cpu;
 
 /// The part of a machine that a home has beyond the share, at least.
@@ -42,7 +42,7 @@ pub struct Home {
     pub is_warm: bool,
     is_large: bool,
     /// The part of the cluster that the tenant has been used to.
-    usual_part: f64,
+    pub usual_part: f64,
     /// For how long its share has been far from the forecast.
     unforeseen_s: f64,
     /// After that has undone its packing, it is not packed again for so long.
@@ -151,21 +151,6 @@ pub fn redraw(survey: &Survey, homes: &mut [Home], elapsed_s: f64) {
         home.binds &= !draft.kept.is_empty();
         home.machines = draft.kept.into_iter().map(|at| machines[at].id).collect();
         home.booked_cpus = draft.booked_cpus;
-    }
-}
-
-/// A new planner cannot know what tenants were used to, and may have come in the middle of a handover. In a large
-/// cluster, one that has most of its nodes to itself is taken to have had all of them.
-pub fn inherit(survey: &Survey, homes: &mut [Home]) {
-    let mut tenants_at = vec![BTreeSet::new(); survey.sites.len()];
-    for lot in survey.lots.iter().filter(|lot| survey.jobs[lot.job].is_dense()) {
-        tenants_at[lot.at].insert(survey.jobs[lot.job].tenant);
-    }
-    for (tenant, home) in homes.iter_mut().enumerate().filter(|_| tenants_at.len() > 2 * WIDTH) {
-        let held = Vec::from_iter(tenants_at.iter().filter(|it| it.contains(&tenant)));
-        if 2 * held.iter().filter(|it| it.len() == 1).count() > held.len() {
-            home.usual_part = held.len() as f64 / tenants_at.len() as f64;
-        }
     }
 }
 

@@ -128,6 +128,7 @@ impl Orders {
                     to: survey.sites[to].id,
                     threads: lots.iter().map(|lot| lot.threads).sum(),
                     named: named.clone(),
+                    is_exact: survey.jobs[job].is_redressed,
                 };
                 let (from, tenant) =
                     (survey.sites[from].id, survey.tenants[survey.jobs[job].tenant].id);

@@ -18,7 +18,7 @@ pub fn assert_fair(story: &str, world: &World) {
 }
 
 #[track_caller]
-fn assert_at_rest(world: &mut World, seconds: f64) {
+pub fn assert_at_rest(world: &mut World, seconds: f64) {
     let before = world.issued.len();
     world.run(seconds);
     assert_eq!(world.issued[before..].first(), None, "\n{}", world.picture());

@@ -9,5 +9,6 @@ mod machines;
 mod placing;
 mod readings;
 mod recovery;
+mod redress;
 mod spike;
 mod talkers;

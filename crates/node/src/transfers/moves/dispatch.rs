@@ -29,6 +29,8 @@ pub struct Outgoing {
     /// Those who wait for the moves that they asked for.
     users: BTreeMap<BatchId, Responder>,
     is_review_due: bool,
+    /// The ids of the orders that are [exact](Order::is_exact).
+    exact_orders: BTreeSet<u64>,
 }
 
 /// One stream, and the task that feeds it.
@@ -64,6 +66,8 @@ impl Session {
     pub fn on_orders(&mut self, orders: Vec<Order>) {
         let ids = Vec::from_iter(orders.iter().map(|order| order.id));
         self.dispatcher().keep_orders(&ids).into_iter().for_each(|batch| self.halt_batch(batch));
+        self.moves.outgoing.exact_orders =
+            orders.iter().filter(|it| it.is_exact).map(|it| it.id).collect();
         let mut new: BTreeMap<JobId, Vec<Order>> = BTreeMap::new();
         for order in orders.into_iter().filter(|order| !self.dispatcher().has_order(order.id)) {
             new.entry(order.job).or_default().push(order);
@@ -138,12 +142,14 @@ impl Session {
     }
 
     fn migrant(&self, key: ThreadKey, cpus: f64) -> Migrant {
-        let copy = &self.threads[&key].copy;
+        let (copy, outgoing) = (&self.threads[&key].copy, &self.moves.outgoing);
+        let order = outgoing.dispatcher.route(key).and_then(|route| route.order);
+        let is_exact = order.is_some_and(|id| outgoing.exact_orders.contains(&id));
         Migrant {
             thread: key.thread,
             bytes: copy.charge_bytes,
             warm: copy.warm_nodes().collect(),
-            is_bound: copy.is_packed() || is_notable(cpus, 0, &self.node.spec),
+            is_bound: is_exact || copy.is_packed() || is_notable(cpus, 0, &self.node.spec),
         }
     }
 

@@ -309,8 +309,7 @@ impl Scale {
 fn pause_s(layout: &Layout, index: usize) -> f64 {
     let crossing_s = layout.survey.crossing_s(&layout.survey.lots[index]);
     let job = layout.job_of(index);
-    // Threads that keep being moved show that earlier gains did not last.
-    (CONFIRM_S + crossing_s) * if job.coupled { 1.0 } else { 0.5 } * (1.0 + job.moves).powi(2)
+    (CONFIRM_S + crossing_s) * if job.coupled { 1.0 } else { 0.5 } * job.restlessness()
 }
 
 /// Whether a lot's threads sleep so much that moving one would take more CPU than it frees. Moves also wake

@@ -32,6 +32,8 @@ pub struct Layout {
     pub(super) least_burden: f64,
     /// See [`memory::bytes_per_weight`].
     pub(super) bytes_per_weight: Vec<f64>,
+    /// Jobs that have been [redressed](super::redress) may not move for now.
+    pub(super) holds_redressed: bool,
     /// For a job and a site, its threads that are there or are bound for it, those leaving included.
     mapped: BTreeMap<(usize, usize), u64>,
     /// For each move so far, the lot that it took threads from, and how many of those were warm.
@@ -39,6 +41,7 @@ pub struct Layout {
 }
 
 /// So many threads of a lot go to a site.
+#[derive(Clone, Copy)]
 pub struct Move {
     pub lot: usize,
     pub to: usize,
@@ -213,6 +216,17 @@ impl Layout {
         self.reasons.insert(sent, reason);
     }
 
+    pub(super) fn make(&mut self, it: &Move) {
+        self.send(it.lot, it.to, it.threads, it.reason);
+    }
+
+    /// Undoes the moves that were made since there were so many lots, and returns them in their order.
+    pub(super) fn take_back_to(&mut self, lots: usize) -> Vec<Move> {
+        let mut moves = Vec::from_iter((lots..self.each.len()).map(|_| self.take_back()));
+        moves.reverse();
+        moves
+    }
+
     /// Undoes the last [`send`](Self::send).
     pub(super) fn take_back(&mut self) -> Move {
         let (origin, warm) = self.origins.pop().expect("threads were sent");
@@ -310,23 +324,28 @@ impl Layout {
     pub(super) fn may_move(&self, index: usize) -> bool {
         let job = self.job_of(index);
         self.survey.lots[index].is_staying()
-            && !(job.pinned || job.fleeting)
+            && !(job.pinned || job.fleeting || (job.is_redressed && self.holds_redressed))
             && self.allowance.has_room_for(job.tenant)
     }
 
     /// How many more threads like a lot's a site can take. Memory and mappings that are yet to be freed
     /// do not count, since the moves that would free them may fail.
     pub(super) fn room(&self, lot: &Lot, at: usize) -> u64 {
-        let (job, site, load) =
-            (&self.survey.jobs[lot.job], &self.survey.sites[at], &self.loads[at]);
+        let (site, load) = (&self.survey.sites[at], &self.loads[at]);
+        fitting(site.memory_bytes - load.bytes - load.leaving_bytes, lot.bytes)
+            .min(self.places(lot, at))
+    }
+
+    /// The same if it had any amount of memory.
+    pub(super) fn places(&self, lot: &Lot, at: usize) -> u64 {
+        let (job, site) = (&self.survey.jobs[lot.job], &self.survey.sites[at]);
         let is_full = job.full_nodes.binary_search(&site.id).is_ok();
         let is_unfit = !site.cpu.meets(job.need) || site.unfit_for.contains(&job.id);
         if site.is_closed() || is_full || is_unfit {
             return 0;
         }
         let most = (job.most_threads as u64).min(MOST_THREADS_OF_A_JOB);
-        fitting(site.memory_bytes - load.bytes - load.leaving_bytes, lot.bytes)
-            .min(most.saturating_sub(self.threads_at(lot.job, at)))
+        most.saturating_sub(self.threads_at(lot.job, at))
     }
 
     /// How many of a lot's threads could go to a site, get what they wait for, and leave it no fuller than this.

@@ -10,6 +10,7 @@
 //! | [`balance::relieve`] | off nodes whose threads are due more CPU than others' are |
 //! | [`balance::fill`] | from queues to idle CPUs |
 //! | [`gaps::fill`] | of a packed or spread tenant, a few to each node whose other threads leave gaps |
+//! | [`Redress`] | of any job, if a tenant is still measured to be off its share |
 //!
 //! Invariant: the same layout gives the same moves. Each rule has a dead band, and none undoes what
 //! an earlier one wants, so nothing moves while shares, sizes and nodes stay as they are.
@@ -22,28 +23,32 @@ mod gaps;
 mod layout;
 mod memory;
 mod payoff;
+mod redress;
+mod remedy;
+mod service;
 mod spread;
 
 pub use admit::{Wait, place_many, place_one};
 pub use allowance::Allowance;
 pub use balance::Imbalance;
 pub use layout::{Layout, MOST_THREADS_OF_A_JOB};
+pub use redress::{Redress, Treatment};
 pub use spread::choose_spread_jobs;
 
 pub fn apply_rules(layout: &mut Layout) {
     memory::drain(layout);
-    memory::make_room(layout);
+    redress::without_undoing(layout, memory::make_room);
     let weight = |tenant: usize| layout.survey.tenants[tenant].weight;
     let mut heaviest_first = Vec::from_iter(0..layout.survey.tenants.len());
     heaviest_first.sort_by(|&a, &b| weight(b).total_cmp(&weight(a)));
     for tenant in heaviest_first {
         exclusive::arrange(layout, tenant);
         spread::pack(layout, tenant);
-        spread::spread(layout, tenant);
+        redress::without_undoing(layout, |layout| spread::spread(layout, tenant));
     }
     layout.compare_with_bookings();
-    balance::relieve(layout);
-    balance::fill(layout);
+    redress::without_undoing(layout, balance::relieve);
+    redress::without_undoing(layout, balance::fill);
     gaps::fill(layout);
 }
 

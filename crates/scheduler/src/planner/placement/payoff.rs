@@ -3,7 +3,7 @@
 //! Such a job runs at the pace of its most crowded node, so relieving all but one gains nothing. And all
 //! of it waits while any rank moves, so moves made together cost little more than one.
 
-use super::Layout;
+use super::layout::{Layout, Move};
 use crate::parameters::{CONFIRM_S, MEMORY_S, TOLERANCE, ratio};
 use std::collections::BTreeMap;
 
@@ -22,7 +22,9 @@ pub fn keep_what_pays(layout: &mut Layout, job: usize, first: usize) {
     let (mut undone, mut best) = (Vec::new(), (f64::INFINITY, 0));
     loop {
         let moves = layout.each.len() - first;
-        let pause_s = if moves > 0 { least_pause_s + crossing_s(layout, first) } else { 0.0 };
+        let made = layout.survey.lots.iter().enumerate().skip(first);
+        let made = made.map(|(lot, it)| Move { lot, to: it.at, threads: it.threads, reason: "" });
+        let pause_s = if moves > 0 { least_pause_s + crossing_s(layout, made) } else { 0.0 };
         let split_cpus = f64::from(is_whole && moves > 0) * SPLIT_LOSS * due_cpus;
         let cost = PAYOFF_S * (lacking_cpus(layout) + split_cpus) + pause_s * due_cpus;
         if cost <= best.0 {
@@ -34,17 +36,18 @@ pub fn keep_what_pays(layout: &mut Layout, job: usize, first: usize) {
         undone.push(layout.take_back());
     }
     for it in undone.into_iter().rev().take(best.1) {
-        layout.send(it.lot, it.to, it.threads, it.reason);
+        layout.make(&it);
     }
 }
 
-/// How long the busiest link takes over the lots from `first` on.
-fn crossing_s(layout: &Layout, first: usize) -> f64 {
+/// How long the busiest link takes over these moves.
+pub fn crossing_s(layout: &Layout, moves: impl Iterator<Item = Move>) -> f64 {
     let mut links = BTreeMap::<(usize, bool), f64>::new();
-    for lot in &layout.survey.lots[first..] {
-        for (site, is_inward) in [(lot.from, false), (lot.at, true)] {
+    for it in moves {
+        let lot = &layout.survey.lots[it.lot];
+        for (site, is_inward) in [(lot.from, false), (it.to, true)] {
             *links.entry((site, is_inward)).or_default() +=
-                lot.threads as f64 * lot.bytes / layout.survey.sites[site].link_bytes_per_s;
+                it.threads as f64 * lot.bytes / layout.survey.sites[site].link_bytes_per_s;
         }
     }
     links.into_values().fold(0.0, f64::max)

@@ -50,7 +50,8 @@ pub fn choose_spread_jobs(survey: &mut Survey, is_any_packed: bool) {
         let is_busy = job.awake_thread_demand() > TOLERANCE * ratio(demand, threads as f64);
         // Demand dips while threads start or are restored, which is just when they must stay spread.
         let least_cpus = if job.is_spread { survey.cpus / 2.0 } else { survey.cpus };
-        let is_hungry = demand >= (2.0 * tenant.potential).max(least_cpus);
+        let least_shares = if job.is_spread { 2.0 * (1.0 - TOLERANCE) } else { 2.0 };
+        let is_hungry = demand >= (least_shares * tenant.potential).max(least_cpus);
         is_free(job) && is_busy && is_hungry && is_wide && threads >= nodes as u64 && !is_any_packed
     };
     let chosen = Vec::from_iter(survey.jobs.iter().map(is_spread));

@@ -1,0 +1,78 @@
+//! Steady loads whose threads lie where no weights could give every tenant its share.
+
+use crate::fairness::{assert_at_rest, assert_fair};
+use tidewater_fluid::{Habit, MB, Node, World};
+
+fn cluster(cpus: &[f64], weights: &[f64]) -> World {
+    World::new((0..).zip(cpus).map(|(id, &cpus)| Node::new(id, cpus, 4000 * MB)), weights)
+}
+
+fn assert_settles(story: &str, world: &mut World, seconds: f64) {
+    world.run(seconds);
+    world.ledger.restart();
+    assert_at_rest(world, 65.0);
+    assert_fair(story, world);
+}
+
+/// The shares are drawn as pieces of nodes, with one thread for each piece. So some placement keeps P4.
+#[test]
+fn threads_that_all_start_on_one_node_find_places_that_give_each_tenant_its_share() {
+    for draw in 0..200 {
+        let mut dice = World::uniform(1, 1.0, &[1.0]).redrawn(draw);
+        let mut roll = |sides: usize| (dice.random() * sides as f64) as usize;
+        let cpus =
+            Vec::from_iter((0..2 + roll(5)).map(|_| [0.25, 0.5, 0.75, 1.0, 1.25, 2.0][roll(6)]));
+        let mut tenants = vec![(0.0, 0); 2 + roll(3)];
+        for mut left in cpus.iter().copied() {
+            while left > 0.0 {
+                let (piece, at) =
+                    (f64::min(left, 0.25 * (1 + roll(3)) as f64), roll(tenants.len()));
+                tenants[at] = (tenants[at].0 + piece, tenants[at].1 + 1);
+                left -= piece;
+            }
+        }
+        tenants.retain(|it| it.1 > 0);
+        let mut world = cluster(&cpus, &Vec::from_iter(tenants.iter().map(|it| it.0)));
+        (1..cpus.len()).for_each(|node| world.set_draining(node, true));
+        for (tenant, &(_, threads)) in tenants.iter().enumerate() {
+            world.submit(tenant, threads, MB, Habit::Busy);
+        }
+        world.run(5.0);
+        (1..cpus.len()).for_each(|node| world.set_draining(node, false));
+        assert_settles(&format!("{tenants:?} on {cpus:?}"), &mut world, 30.0);
+    }
+}
+
+#[test]
+fn large_coupled_ranks_return_to_a_node_however_long_that_takes_to_pay() {
+    let mut world = cluster(&[1.0; 3], &[9.0, 1.0]);
+    world.set_draining(2, true);
+    world.submit_together(0..1, 6, 1000 * MB, Habit::Lockstep);
+    world.submit(1, 6, MB, Habit::Busy);
+    world.run(10.0);
+    world.set_draining(2, false);
+    assert_settles("ranks of 1 GB", &mut world, 60.0);
+}
+
+#[test]
+fn a_coupled_job_leaves_the_node_that_a_lone_thread_takes() {
+    let mut world = cluster(&[1.0; 4], &[1.0, 1.0]);
+    world.submit_together(0..1, 12, 500 * MB, Habit::Lockstep);
+    world.run(10.0);
+    world.submit(1, 1, MB, Habit::Busy);
+    assert_settles("a lone thread beside large ranks", &mut world, 30.0);
+}
+
+#[test]
+fn a_borrower_stays_packed_under_a_new_leader() {
+    let mut world = cluster(&[1.0; 8], &[1.0, 3.0]);
+    let borrower = world.submit(0, 80, MB, Habit::Busy);
+    world.run(10.0);
+    world.submit(1, 40, MB, Habit::Busy);
+    world.run(10.0);
+    let packed = world.nodes_of(borrower);
+    assert!(packed.len() <= 3, "\n{}", world.picture());
+    world.fail_over();
+    assert_settles("a borrower and a new leader", &mut world, 20.0);
+    assert_eq!(world.nodes_of(borrower), packed);
+}
