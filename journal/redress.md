@@ -1,0 +1,49 @@
+# A last rule that goes by measured shares
+
+**The problem.** An independent tester showed plain loads in which a tenant was 27 to 77% short for good. `tidewater share` showed each
+shortfall, and nothing acted on it. [The rules](placement-by-rule.md) go by stand-ins, such as counts of threads, a job's class or a fixed
+time, and each has exemptions.
+
+**What was chosen.** One more rule runs after the others, in three parts.
+
+- `service.rs` predicts what tenants would lack under the best weights. Tenants within their shares are served first, then coupled jobs at
+  the pace of their slowest nodes, and the rest is a maximum flow. It is exact, so two layouts can be compared with no noise.
+- `remedy.rs` searches greedily for up to eight moves or pairs of moves, with bounded work. A pair is an exchange, or makes room.
+- `redress.rs` searches twice a second while a tenant is over 3% off its entitlement. Each job adds up what tenants lose because it is not moved,
+  and is moved once that passes the cost. The other rules then move it only if the prediction improves.
+
+Unlike [the first planner's search](one-planner.md), it is silent while shares hold, and its objective is zero for every fair layout. So it comes to rest.
+
+## Options
+
+| option | why not |
+|---|---|
+| Judging moves with `weights::fit` | Not built. Its multipliers converge slowly when a target cannot be met, which is just the case at hand. |
+| Remembering one proposal and adding up its gain | Not built. The older rules kept moving a lone thread, which would have voided each proposal. |
+| Acting sooner, or on smaller gains | A third of the patience, and also 0.4 of the least gain, changed the misses among 200 random loads from 90 to 91 and 92. |
+| Searching even while shares hold | 91 of those missed. |
+
+`relieve` and `fill` were kept. They move hundreds of threads in one plan, and this rule a few.
+
+## What real processes added
+
+- A rank that was sent to one node landed on another, so the job ended with four ranks beside two. Its node had given it to the quicker of two
+  destinations, as it does with threads that use no CPU, and a stalled rank uses none. This rule's orders are now exact.
+- The estimate of a stalled coupled job's demand fell from 4.9 CPUs to 1.9 in 25 s, until it was no longer owed anything. While its tenant
+  has under half of its due and one of its nodes has a queue, the estimate now changes only over a minute.
+
+## On the model
+
+Of 200 steady loads that start on one node, and for which a fair placement is known to exist, 5 miss P4 or never rest without the rule, and none with it.
+
+Random loads, whose jobs come and go, gain nothing. These are seeds 7000 to 7099.
+
+| | `--fit 6,8`, before | after | `--fit 24,16`, before | after |
+|---|---|---|---|---|
+| missed P4 | 44 | 41 | 45 | 49 |
+| median `fair_error` | 0.078 | 0.068 | 0.090 | 0.098 |
+| median `moves_per_thread` | 0.61 | 0.62 | 0.97 | 0.97 |
+
+Five of the misses were looked into. In three, short jobs and children crowd the few large nodes or start on small ones, and end before a move could help.
+In one a thread that naps for 1.8 s lies on too small a node, and in one three threads of 270 MiB share a link to a node that has returned.
+The largest errors are those of a light tenant that takes what such jobs leave.
