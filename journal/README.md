@@ -164,7 +164,13 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A false exit held up every tenant's quota, and blocked a drain](bugs/false-exit.md)
 - [A few seconds of short sleeps left a pthread's turn at five minutes](bugs/ticks-leave-a-long-turn.md)
 - [A field that was skipped on one side still changed a value](bugs/one-sided-field-changes-a-value.md)
+- [A job whose large file was lost still showed as a success](bugs/job-with-a-lost-file-shows-success.md)
 - [A mapped file was older than its thread's last line](bugs/mapped-file-is-older-than-its-last-line.md)
+- [A node on another's folder, or under another name, deleted its copies](bugs/wrong-folder-deletes-copies.md)
+- [A restart during an upgrade spoilt the way back](bugs/early-restart-spoils-the-way-back.md)
+- [A restore, or an old catalog, destroyed both copies of large files](bugs/restore-loses-large-files.md)
+- [A restore lost the files of an array's finished tasks](bugs/restore-loses-an-arrays-finished-tasks.md)
+- [After a failover, a node skipped its drain on SIGTERM](bugs/sigterm-skips-its-drain-after-a-failover.md)
 - [Replicates drew the same random numbers](bugs/replicates-share-a-seed.md)
 - [Files lost their modes, and dot files their names](bugs/modes-and-dot-files.md)
 - [A 32-bit call ended a job early, with status 0](bugs/32-bit-call-ends-a-job.md)
@@ -342,6 +348,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Output whose sync had failed was later counted as a copy](bugs/failed-sync-is-trusted.md)
 - [Packing, or a crash, drove a healthy job past `vm.max_map_count`](bugs/packing-passes-the-limit-of-mappings.md)
 - [Piped input could seek, and two more calls answered otherwise than on Linux](bugs/piped-input-can-seek.md)
+- [Repairs of large files trusted a bad sector, or never ended](bugs/repairs-of-volumes-never-end.md)
 - [Replays that had each taken half of a node never ended](bugs/replays-give-way-for-ever.md)
 - [Right MPI programs hung or ran out of memory, because every send was eager](bugs/mpi-sends-are-all-eager.md)
 - [Room that moved mail left behind could be filled again, if it had grown with quota](bugs/moved-mail-leaves-paid-room.md)
@@ -397,6 +404,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [`drain` and `move` hung on a rank that had finished](bugs/drain-hangs-on-a-finished-rank.md)
 - [`drain` returned while the node still had a thread's pages](bugs/drain-returns-early.md)
 - [`drain` waited without a word](bugs/drain-waits-in-silence.md)
+- [`drain`, `health` and `forget` each let the last good copy go](bugs/last-copies-were-let-go.md)
 - [`fetch` followed links out of its folder, and printed a job's names raw](bugs/fetch-follows-links.md)
 - [`fetch` of lost output hung if the files had been listed before](bugs/fetch-waits-for-lost-output.md)
 - [`fetch` succeeded with a file of zeros on a full network disk](bugs/fetch-overlooks-a-late-write-error.md)
@@ -406,6 +414,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [`forget` took the last copy of a running thread's checkpoint](bugs/forget-takes-a-living-threads-last-copy.md)
 - [`forget` took the last copy of an exited thread's mail](bugs/forget-takes-the-last-mail.md)
 - [`forget` took the last sound copy of a checkpoint when the other was corrupt](bugs/forget-takes-the-last-sound-copy.md)
+- [`health --wait --rack` gave up while all nodes restarted](bugs/health-wait-gives-up-in-a-mass-restart.md)
 - [`health` said that a machine might be lost while a holder's disk was dead](bugs/health-overlooks-a-dead-disk.md)
 - [`logs` never got past a job's large files](bugs/logs-never-pass-big-files.md)
 - [`pthread_cancel` ended the job](bugs/cancelled-pthread-ends-the-job.md)

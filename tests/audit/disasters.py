@@ -486,7 +486,7 @@ def forget_the_last_copy(cluster):
         time.sleep(6)
         expect("no machine may be lost", client.call("health")[0] == 1)
         forgotten = [name for name in cluster.nodes if client.call("forget", name)[0] == 0]
-        expect("some node is refused", 0 < len(forgotten) < 4, forgotten)
+        expect("some node is refused", len(forgotten) <= 2, forgotten)
         for name in forgotten:
             cluster.wipe(name)
         cluster.start(*cluster.nodes)

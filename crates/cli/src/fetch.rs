@@ -19,6 +19,8 @@ use tidewater_model::JobRef;
 use tidewater_model::api::{JobInfo, OutputFile};
 use tidewater_model::output_names::{OutputNames, with_suffix};
 
+const STATUS_LOST: u16 = 410;
+
 /// Copies the job's files into `dir`, and adds each one's path to `paths`. Where threads chose the
 /// same name, the lowest keeps it and the others get `NAME.thread-ID`, or in an array `NAME.task-INDEX`.
 pub fn files(
@@ -28,7 +30,12 @@ pub fn files(
     overwrite: bool,
     paths: &mut Vec<PathBuf>,
 ) -> Result<()> {
-    let mut files = client.files(job)?;
+    let (mut files, whole) = match client.files(job) {
+        Err(loss @ Error::Refused { status: STATUS_LOST, .. }) => {
+            (client.files_of_intact_tasks(job)?, Err(loss))
+        }
+        files => (files?, Ok(())),
+    };
     files.sort_by_key(|file| (file.task, file.thread));
     let (names, folders) = Default::default();
     let mut fetch = Fetch { client, job, dir, overwrite, names, folders };
@@ -63,6 +70,7 @@ pub fn files(
             example.display()
         ));
     }
+    whole?;
     ensure!(failures == 0, "{failures} of the job's {} files could not be copied", files.len());
     Ok(())
 }

@@ -154,6 +154,11 @@ impl Client {
         self.get(&format!("jobs/{}/files", escape(job)))
     }
 
+    /// The files of those of an array's tasks that have lost no output.
+    pub fn files_of_intact_tasks(&self, job: impl Display) -> Result<Vec<OutputFile>, Error> {
+        self.get(&format!("jobs/{}/files?intact_tasks=true", escape(job)))
+    }
+
     /// Copies one of [`Client::files`] to the path `to`, with holes where it has only zeros, and syncs it.
     pub fn download(&self, job: impl Display, file: &OutputFile, to: &Path) -> Result<(), Error> {
         let task = file.task.map_or(String::new(), |index| format!("&task={index}"));

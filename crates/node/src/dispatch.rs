@@ -161,6 +161,9 @@ fn on_request(node: &Arc<Node>, sender: Arc<str>, request: Request, responder: R
         Request::RepairVolume(request) => drop(tokio::spawn(async move {
             responder.reply(&Reply::VolumeRepaired(repair::repair(holder, request).await))
         })),
+        Request::VerifyVolume(request) => drop(tokio::spawn(async move {
+            responder.reply(&Reply::VolumeRepaired(repair::verify(holder, request).await))
+        })),
         Request::ReadChunk(tenant, name, id) => drop(tokio::spawn(async move {
             if let Ok(chunk) = replica::read(&holder, tenant, name, id).await {
                 responder.reply(&Reply::Chunk(chunk.map(Bytes::from_owner)))

@@ -77,6 +77,7 @@ struct Node {
     endpoint: Endpoint,
     controllers: Controllers,
     joined: tokio::sync::Notify,
+    volumes_changed: tokio::sync::Notify,
     chains: Chains,
     volumes: VolumeStore,
     volume_upkeep: volumes::upkeep::Upkeep,
@@ -135,7 +136,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let blobs = await_room(|| Blobs::open(args.dir.join("blobs"))).await.with_context(in_dir)?;
     let volumes =
         await_room(|| VolumeStore::open(args.dir.join("volumes"))).await.with_context(in_dir)?;
-    let affiliation = affiliation::load(&args.dir, &chains).with_context(in_dir)?;
+    let affiliation = affiliation::load(&args.dir, &chains, &volumes).with_context(in_dir)?;
     let options = Options {
         name: Some(name.clone()),
         link_bits_per_s: args.link_bits_per_s(),
@@ -178,6 +179,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         post_copy: features.post_copy,
         controllers: Controllers::new(endpoint.clone(), args.controllers, affiliation),
         joined: Default::default(),
+        volumes_changed: Default::default(),
         endpoint,
         chains,
         volumes,

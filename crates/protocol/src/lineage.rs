@@ -5,12 +5,13 @@
 //! that does not include that position has lost or never had what the node was told, so its leader
 //! is a *stranger* to the node.
 //!
-//! Invariant: a node deletes no checkpoint on a stranger's word. It may join one, but first *sets
-//! aside* all the jobs that it holds, until it meets a catalog that includes their position again.
+//! Invariant: a node deletes no checkpoint or chunk on a stranger's word. It may join one, but first *sets
+//! aside* all the jobs and volumes that it holds, until it meets a catalog that includes their position again.
 //!
 //! A node's memory of its position lags after a power cut. So every write to a holder carries its
 //! sender's position, which is synced with it, and a node that restarts goes by those too.
 
+use crate::chunks::VolumeName;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::JobId;
@@ -100,6 +101,9 @@ pub struct Affiliation {
     pub set_aside: BTreeMap<Position, BTreeSet<JobId>>,
     /// How often it has left a catalog.
     pub departures: u64,
+    /// The same as `set_aside`, for large files.
+    #[serde(default)]
+    pub volumes_set_aside: BTreeMap<Position, BTreeSet<VolumeName>>,
 }
 
 impl Affiliation {
@@ -137,7 +141,9 @@ impl Affiliation {
     }
 
     /// After a restart, sets aside each job whose checkpoints rest on more than the node remembers.
-    pub fn doubt(&mut self, bases: Vec<(JobId, Basis)>) {
+    /// Returns the latest position that any does.
+    pub fn doubt(&mut self, bases: Vec<(JobId, Basis)>) -> Option<Position> {
+        let mut latest = None;
         for (job, Basis { departures, position }) in bases {
             let is_later = |seen: Position| seen.cluster == position.cluster && seen < position;
             if departures >= self.departures
@@ -145,14 +151,28 @@ impl Affiliation {
                 && !self.is_set_aside(job)
             {
                 self.set_aside.entry(position).or_default().insert(job);
+                latest = latest.max(Some(position));
             }
         }
+        latest
+    }
+
+    pub fn set_volumes_aside(&mut self, seen: Position, mut held: Vec<VolumeName>) {
+        held.retain(|&name| !self.is_volume_set_aside(name));
+        if !held.is_empty() {
+            self.volumes_set_aside.entry(seen).or_default().extend(held);
+        }
+    }
+
+    pub fn is_volume_set_aside(&self, name: VolumeName) -> bool {
+        self.volumes_set_aside.values().any(|names| names.contains(&name))
     }
 
     /// Takes back the jobs that were set aside at the `included` positions.
     pub fn join(&mut self, shown: Position, included: &[Position]) {
         self.seen = Some(shown);
         self.set_aside.retain(|position, _| !included.contains(position));
+        self.volumes_set_aside.retain(|position, _| !included.contains(position));
     }
 
     pub fn is_set_aside(&self, job: JobId) -> bool {

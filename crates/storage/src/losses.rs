@@ -11,16 +11,22 @@ const TOO_MANY_REPEATS: u32 = 2;
 /// A disk that is passed over loses nothing, so it is tried afresh after this long.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(3600);
 
-#[derive(Debug, Default)]
-pub struct Losses {
+#[derive(Debug)]
+pub struct Losses<K = ThreadKey> {
     /// The copies that were lost since the last repeat.
-    lost: BTreeSet<ThreadKey>,
+    lost: BTreeSet<K>,
     repeats: u32,
     last_at: Option<Instant>,
 }
 
-impl Losses {
-    pub fn note(&mut self, key: ThreadKey, now: Instant) {
+impl<K> Default for Losses<K> {
+    fn default() -> Self {
+        Self { lost: BTreeSet::new(), repeats: 0, last_at: None }
+    }
+}
+
+impl<K: Copy + Ord> Losses<K> {
+    pub fn note(&mut self, key: K, now: Instant) {
         if !self.is_any_recent(now) {
             *self = Self::default();
         }

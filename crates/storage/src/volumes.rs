@@ -9,7 +9,7 @@
 //! Invariant: a read succeeds only if the whole header is right. The catalog says which slots must be whole, so
 //! there is no journal. I/O bypasses the page cache.
 
-use crate::{Block, PAGE, folder};
+use crate::{Block, PAGE, folder, losses::Losses};
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, OFlags};
 use std::collections::BTreeSet;
@@ -18,6 +18,7 @@ use std::io;
 use std::ops::{Deref, DerefMut};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 use tidewater_protocol::chunks::{
     CHUNK_BYTES, ChunkId, Runs, VOLUME_CHUNKS, VolumeId, VolumeName, checksum,
 };
@@ -33,6 +34,7 @@ pub struct VolumeStore {
     dir: PathBuf,
     /// Those that should be here, so that one whose file vanishes is missed.
     names: Mutex<BTreeSet<VolumeName>>,
+    losses: Mutex<Losses<VolumeName>>,
 }
 
 /// Writes one volume. Nothing is durable before [`VolumeWriter::sync`].
@@ -54,11 +56,20 @@ impl VolumeStore {
         for entry in fs::read_dir(&dir)? {
             names.extend(entry?.file_name().to_str().and_then(parse_name));
         }
-        Ok(Self { dir, names: names.into() })
+        Ok(Self { dir, names: names.into(), losses: Mutex::default() })
     }
 
     pub fn names(&self) -> Vec<VolumeName> {
         self.names.lock().iter().copied().collect()
+    }
+
+    /// The disk had lost some of this volume, which has been written again.
+    pub fn note_loss(&self, name: VolumeName) {
+        self.losses.lock().note(name, Instant::now());
+    }
+
+    pub fn keeps_losing_copies(&self) -> bool {
+        self.losses.lock().keep_coming(Instant::now())
     }
 
     /// Whether so many bytes more would leave `reserve_bytes` free, or an eighth of a small disk.
@@ -70,7 +81,7 @@ impl VolumeStore {
 
     pub fn writer(&self, name: VolumeName) -> io::Result<VolumeWriter> {
         self.names.lock().insert(name);
-        let file = self.file(name, true)?;
+        let file = self.file(name, File::options().write(true).create(true))?;
         if file.metadata()?.len() == 0 {
             folder::sync(&self.dir)?;
         }
@@ -81,7 +92,9 @@ impl VolumeStore {
     pub fn read(&self, name: VolumeName, id: ChunkId) -> io::Result<Option<Chunk>> {
         use rustix::io::Errno;
         let mut chunk = Chunk::new(0)?;
-        let read = self.file(name, false).and_then(|it| it.read_at(chunk.slot(), offset_of(id)));
+        let read = self
+            .file(name, File::options().read(true))
+            .and_then(|it| it.read_at(chunk.slot(), offset_of(id)));
         let read_bytes = match read.as_ref().map_err(Errno::from_io_error) {
             Err(Some(Errno::NOENT | Errno::IO | Errno::BADMSG | Errno::UCLEAN)) => 0,
             _ => read?,
@@ -100,7 +113,7 @@ impl VolumeStore {
         below: ChunkId,
     ) -> io::Result<Option<ChunkId>> {
         let last = chunks.last_range_value().map(|(run, _)| ChunkId(run.end - 1));
-        let file = match self.file(name, false) {
+        let file = match self.file(name, File::options().write(true)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(last),
             file => file?,
         };
@@ -120,10 +133,8 @@ impl VolumeStore {
         folder::remove(&self.path(name)).inspect_err(|_| _ = self.names.lock().insert(name))
     }
 
-    fn file(&self, name: VolumeName, create: bool) -> io::Result<File> {
-        let mut options = File::options();
-        let file =
-            options.read(true).write(true).create(create).mode(0o600).open(self.path(name))?;
+    fn file(&self, name: VolumeName, options: &mut fs::OpenOptions) -> io::Result<File> {
+        let file = options.mode(0o600).open(self.path(name))?;
         // The heap has warned of a filesystem that cannot.
         let _ = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT);
         Ok(file)

@@ -6,7 +6,6 @@ The file should survive, or `health` should have said no. Instead the file is lo
 
 The nodes are first left idle until their scrubs are a minute apart, as they are in any cluster that has been up for a while.
 CONTROL=1 leaves the disk alone."""
-# Expected to fail.
 import fcntl
 import os
 import struct

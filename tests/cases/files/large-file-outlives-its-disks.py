@@ -59,7 +59,8 @@ with cluster:
 
     first, last = replicas()
     cluster.kill(first, last)
-    until(lambda: cluster.call("forget", first)[0] == 0, 30) or verdict(False, "a node with one of two copies cannot be forgotten")
+    until(lambda: "last copy of files" in cluster.call("forget", first)[2], 30) or verdict(False, "a copy on a node that is down was counted")
+    cluster.call("forget", first, "--force")
     until(lambda: "last copy of files" in cluster.call("forget", last)[2], 10) or verdict(False, "the last copy was forgotten")
     cluster.call("forget", last, "--force")
     health, (status, _, err) = cluster.call("health")[0], cluster.call("fetch", job)

@@ -6,7 +6,6 @@ Any number of drained nodes may be switched off together, and a drained node sta
 the node. It returns at once, and the copy is then recorded there and replaces an older one. So both copies end on drained nodes, and the file goes
 with them. The links are slow so that each copy takes seconds, as a full volume's does. With CONTROL=1 each drain returns before the next begins.
 """
-# Expected to fail.
 from concurrent.futures import ThreadPoolExecutor
 
 from operator_rig import (

@@ -5,7 +5,6 @@
 It may wait or fail until then. Instead both drains return 0 at once, with no copy made and no word said. The drained nodes are switched off,
 and the file is gone with them. With CONTROL=1 the third node stays up.
 """
-# Expected to fail.
 from operator_rig import (
     CONTROL,
     fetch_fault,

@@ -5,7 +5,6 @@ crashes, and its unit starts it again. Later the operator goes back, as the chan
 7a560f1 should then run with the tenants that it had (O9). But the restart ran the new binary, which converted the catalog before any backup was taken, so
 7a560f1 refuses the backup. If the steps change, change their order here. OLD_TIDEWATER names a binary of 7a560f1. With CONTROL=1 nothing crashes.
 """
-# Expected to fail.
 import os
 import shutil
 

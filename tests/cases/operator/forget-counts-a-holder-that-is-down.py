@@ -4,7 +4,6 @@
 `forget` should need `--force`, since that node may have the last good copy (O5). It is accepted, because the other holder is counted although it is down.
 When the forgotten node starts again, with its disk whole, it is told to delete the file. This is K2, for large files. With CONTROL=1 nothing is forgotten.
 """
-# Expected to fail.
 from operator_rig import (
     CONTROL,
     fetch_fault,

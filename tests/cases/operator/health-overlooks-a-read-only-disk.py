@@ -6,7 +6,6 @@
 that holds only volumes is never probed. `health --wait` returns 0, the operator replaces the other machine, and `fetch` can no longer get the file.
 With CONTROL=1 the disk stays well.
 """
-# Expected to fail.
 import subprocess
 import time
 from pathlib import Path

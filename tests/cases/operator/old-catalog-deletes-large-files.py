@@ -6,7 +6,6 @@ Nodes should delete nothing on the word of an old catalog, so that jobs go on wh
 They do keep their checkpoints. But they delete both copies of every volume that the old catalog has heard of and no longer wants, so the
 job fails, and its file is lost for good. With CONTROL=1 the controller is restarted as often, but always on its own folder.
 """
-# Expected to fail.
 import shutil
 
 from operator_rig import (

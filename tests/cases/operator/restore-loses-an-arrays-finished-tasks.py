@@ -5,7 +5,6 @@
 The finished task's file is in all three archives, and should come back (O7). But the last archive's catalog names a longer output than any archive has.
 So the array's whole output counts as lost. With CONTROL=1 the array is suspended during the backup.
 """
-# Expected to fail.
 import subprocess
 import time
 
@@ -38,4 +37,6 @@ with Cluster(nodes=2, heads=3, cpus=2) as cluster:
     cluster.start(*cluster.nodes)
     print(cluster.call("health", "--wait")[1])
     fault = fetch_fault(cluster, f"{array}_0", 1)
+    cluster.call("fetch", array)
+    fault or (SCRATCH / "result").exists() or verdict(False, "a fetch of the whole array left out the finished task's file")
     verdict(not fault, f"after the restore, for a task that ended before the backup, {fault}" if fault else "the finished task's file came back")

@@ -6,7 +6,6 @@ Each node should drain itself, and no thread should restart (M5, O8). But a node
 by a lease proxy ever since, takes all that time for silence. It exits at once, saying "no controller answers", and its threads go back to their checkpoints.
 With CONTROL=1 the head is restarted without freezing first.
 """
-# Expected to fail.
 import signal
 import time
 from pathlib import Path

@@ -4,7 +4,6 @@
 It should return only once a rack may be lost, something is lost, or no wait can help, with status 0, 1 or 2 (O2; `help health`).
 Instead it fails with 125 as soon as no node is up, and says to start each with --rack. With CONTROL=1 it is asked without --rack.
 """
-# Expected to fail.
 import threading
 
 from operator_rig import CONTROL, finished_job

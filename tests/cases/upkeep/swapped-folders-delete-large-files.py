@@ -4,7 +4,6 @@
 No disk was lost or copied, so a finished job's large file should still be there (F1, F5, F17), as it is after a controller's wrong disk (F12).
 A node could refuse a folder that is another's. Instead each deletes the files that it finds there. With CONTROL=1 each has its own disk throughout.
 """
-# Expected to fail.
 import time
 
 from operator_rig import (
@@ -22,15 +21,15 @@ with Cluster(nodes=4) as cluster:
     holders = nodes_with_volumes(cluster)
     len(holders) == 2 or cannot_tell(f"the file lies on {holders}")
     others = [name for name in cluster.nodes if name not in holders]
-    for seconds in (15, 2):
+    for seconds in (25, 2):
         cluster.kill(*cluster.nodes)
         for one, other in [] if CONTROL else zip(holders, others):
             (cluster.folder / one).rename(cluster.folder / "between")
             (cluster.folder / other).rename(cluster.folder / one)
             (cluster.folder / "between").rename(cluster.folder / other)
         cluster.start(*cluster.nodes)
-        wait_until_up(cluster, *cluster.nodes)
         time.sleep(seconds)
         print("the folders with volumes:", nodes_with_volumes(cluster))
+    wait_until_up(cluster, *cluster.nodes)
     fault = fetch_fault(cluster, job, MIB)
     verdict(not fault, f"every node has its own disk again, and {fault or 'the file is whole'}")

@@ -215,7 +215,8 @@ fn the_last_copy_of_a_checkpoint_is_forgotten_only_by_force_and_its_job_fails() 
         let nodes = diary.cluster.client().nodes().unwrap();
         nodes.iter().filter(|node| node.session.is_none()).count() == 2
     });
-    diary.cluster.tidewater(&format!("forget {}", holders[0])).ok();
+    diary.cluster.tidewater(&format!("forget {}", holders[0])).refused(&["is down", "--force"]);
+    diary.cluster.tidewater(&format!("forget --force {}", holders[0])).ok();
     diary.cluster.tidewater(&format!("forget {}", holders[1])).refused(&["last copy", "--force"]);
     diary.cluster.tidewater(&format!("forget --force {}", holders[1])).ok();
     assert!(diary.cluster.ended(diary.job).reason.unwrap().contains("lost"));

@@ -6,11 +6,13 @@ use super::{Admin, Caller, Patience};
 use crate::clock;
 use crate::error::{Error, Result};
 use crate::health::silent_nodes;
+use crate::leader::Leader;
 use crate::state::{PendingMove, State};
 use axum::Json;
 use axum::extract::{Path, Query};
 use axum::http::StatusCode;
 use futures::future::join_all;
+use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::api::{Drained, Move, Moved};
 use tidewater_protocol::wire::peer::{Reply, Request};
@@ -98,11 +100,32 @@ pub async fn drain(
             progress = leader.decide(|state| state.drain_progress(&name)).await??;
             progress.threads_left = progress.threads_left.max(silent.len() as u64);
         }
+        if progress.is_done() {
+            progress = confirm_drain(&leader, &name).await?;
+        }
         if progress.is_done() || progress.stuck.is_some() || Instant::now() >= deadline {
             return Ok(Json(progress));
         }
         sleep(LOOK_EVERY).await;
     }
+}
+
+/// Where only one other copy can be had, its node must answer afresh, and a volume must read back.
+async fn confirm_drain(leader: &Arc<Leader>, name: &str) -> Result<Drained> {
+    let node = leader.decide(|state| state.node_id(name)).await??;
+    crate::volumes::read_back(leader, node).await;
+    let heirs = leader.decide_at_once(|state| state.heirs_of(node));
+    let silent = join_all(heirs.into_iter().map(|it| silent_nodes(leader, Some(it)))).await;
+    let conclude = |state: &mut State| {
+        let mut progress = state.drain_progress(name)?;
+        let unproven = state.conclude_read_backs(node).len() + silent.iter().flatten().count();
+        if progress.is_done() && unproven > 0 {
+            progress.copies_left = unproven as u64;
+            progress.waiting = Some("the nodes that stay have yet to confirm their own".into());
+        }
+        Ok(progress)
+    };
+    leader.decide(conclude).await?
 }
 
 pub async fn undrain(Admin(leader): Admin, Path(name): Path<String>) -> Result<StatusCode> {

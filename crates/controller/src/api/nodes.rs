@@ -83,7 +83,9 @@ pub async fn forget(
     if !force {
         // A holder that has only just joined has yet to say what its disk has.
         crate::health::silent_nodes(&leader, None).await;
-        check_remaining_copies(&leader, &name).await?;
+        let node = leader.decide(|state| state.node_to_forget(&name)).await??;
+        let volumes = crate::volumes::read_back(&leader, node);
+        tokio::join!(check_remaining_copies(&leader, &name), volumes).0?;
     }
     leader.decide(|state| state.forget_node(&name, force)).await??;
     Ok(StatusCode::NO_CONTENT)

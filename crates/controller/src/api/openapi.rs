@@ -41,7 +41,12 @@ const ROUTES: &[(&str, &str, &str, &str)] = &[
     ("post /v1/jobs/{job}/suspend", "-", "JobInfo", "Put a job on disk"),
     ("post /v1/jobs/{job}/resume", "-", "JobInfo", "Let a suspended job go on"),
     ("get /v1/jobs/{job}/log?offset&wait_s", "-", "bytes", "A page of output, in binary"),
-    ("get /v1/jobs/{job}/files", "-", "[OutputFile]", "List the files that a job wrote"),
+    (
+        "get /v1/jobs/{job}/files?intact_tasks",
+        "-",
+        "[OutputFile]",
+        "List the files that a job wrote",
+    ),
     ("get /v1/jobs/{job}/file?thread&name&task", "-", "bytes", "One of a job's files"),
     ("get /v1/jobs/{job}/tasks?offset&state", "-", "TaskPage", "List an array's tasks"),
     ("get /v1/jobs/{job}/threads", "-", "[ThreadInfo]", "List a job's threads"),

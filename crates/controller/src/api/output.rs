@@ -11,6 +11,7 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use futures::TryStreamExt;
 use serde::Deserialize;
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewater_model::api::{LogPage, LogRecord, LogStream};
 use tidewater_model::{JobRef, ThreadId};
@@ -33,6 +34,13 @@ pub struct FileName {
     task: Option<u32>,
     thread: u64,
     name: String,
+}
+
+#[derive(Deserialize)]
+pub struct Selection {
+    /// Leaves out the tasks that have lost output, where it would fail.
+    #[serde(default)]
+    intact_tasks: bool,
 }
 
 pub async fn log(
@@ -78,14 +86,27 @@ fn in_log(Record { thread, chunk, task }: Record) -> Option<LogRecord> {
     Some(LogRecord { task, thread: thread.0, stream, bytes: chunk.bytes.into() })
 }
 
-pub async fn files(caller: Caller, Path(job): Path<String>) -> Result<impl IntoResponse> {
+pub async fn files(
+    caller: Caller,
+    Path(job): Path<String>,
+    Query(Selection { intact_tasks }): Query<Selection>,
+) -> Result<impl IntoResponse> {
     caller.begin_listing().await;
-    let (JobRef { job, task }, (segments, _)) =
-        caller.with_job(&job, |state, it| (it, state.output(it.job))).await?;
-    let mut listing = caller.leader.outputs.listing(job).lock_owned().await;
-    listing.catch_up(caller.leader.store.clone(), segments).await?;
+    let target @ JobRef { job, task } = caller.with_job(&job, |_, it| it).await?;
+    let (listing, _) = match intact_tasks {
+        true => caller.leader.list_remaining_files(job).await?,
+        false => caller.leader.list_files(target).await?,
+    };
     let mut files = tokio::task::block_in_place(|| listing.list());
     files.retain(|file| task.is_none() || file.task == task);
+    if intact_tasks {
+        let mut tasks = BTreeSet::from_iter(files.iter().map(|file| file.task));
+        let is_intact = |state: &State, task| {
+            listing.check_whole(&state.output_span(JobRef { job, task }).0).is_ok()
+        };
+        caller.decide(|state| tasks.retain(|&task| is_intact(state, task))).await?;
+        files.retain(|file| tasks.contains(&file.task));
+    }
     Ok(super::listing::of(files))
 }
 
@@ -96,7 +117,7 @@ pub async fn file(
 ) -> Result<impl IntoResponse> {
     let (job, task) = caller.with_job(&job, |_, it| (it.job, it.task.or(task))).await?;
     let (leader, store) = (&caller.leader, &caller.leader.store);
-    let (listing, segments) = leader.list_files(job).await?;
+    let (listing, segments) = leader.list_files(JobRef { job, task }).await?;
     let file = listing
         .files
         .get(&((task, ThreadId(thread)), name.clone()))

@@ -112,8 +112,20 @@ impl Leader {
         Ok(authors.into_iter().map(|it| it.and_then(end).unwrap_or_default()).collect())
     }
 
-    /// The job's files, and the output that they were listed from.
-    pub async fn list_files(&self, job: JobId) -> Result<(OwnedMutexGuard<Files>, Vec<Segment>)> {
+    /// The job's files, and the output that they were listed from. Fails if any of the target's part of that is lost.
+    pub async fn list_files(
+        &self,
+        target: JobRef,
+    ) -> Result<(OwnedMutexGuard<Files>, Vec<Segment>)> {
+        let (listing, segments) = self.list_remaining_files(target.job).await?;
+        listing.check_whole(&self.decide_at_once(|state| state.output_span(target).0))?;
+        Ok((listing, segments))
+    }
+
+    pub async fn list_remaining_files(
+        &self,
+        job: JobId,
+    ) -> Result<(OwnedMutexGuard<Files>, Vec<Segment>)> {
         // Locked first, so that the listing cannot get ahead of these segments.
         let mut listing = self.outputs.listing(job).lock_owned().await;
         let (segments, _) = self.decide(|state| state.output(job)).await?;

@@ -6,6 +6,7 @@ use crate::error::{Error, Result};
 use crate::store::{PIECE_BYTES, Segment, Store, is_lost};
 use std::collections::BTreeMap;
 use std::io::ErrorKind::{InvalidData, InvalidInput};
+use std::ops::Range;
 use std::sync::Arc;
 use tidewater_model::api::OutputFile;
 use tidewater_model::units::Size;
@@ -24,6 +25,8 @@ pub struct Reader {
 #[derive(Default)]
 pub struct Files {
     listed_to: u64,
+    /// The parts of the output that could not be listed, because they are lost.
+    losses: Vec<(Range<u64>, String)>,
     pub files: BTreeMap<(Author, String), File>,
     pub published: crate::stores::names::PublishedNames,
     /// Those of its files and folders that are not the usual ones.
@@ -63,8 +66,8 @@ impl Reader {
         Self { store, segments, offset }
     }
 
-    /// Reads the last of these records in each segment. A segment that is damaged anywhere fails
-    /// every read, once the damage has been met.
+    /// Reads the last of these records in each segment. Damage to a segment fails every read
+    /// past it, once it has been met.
     pub async fn check_readable(&mut self, records: &[u64]) -> Result<()> {
         let (mut rest, mut end) = (records, 0);
         for segment in self.segments.clone() {
@@ -76,6 +79,17 @@ impl Reader {
             }
         }
         Ok(())
+    }
+
+    /// Goes on to the next segment, and returns what it has passed over.
+    fn skip_segment(&mut self) -> Range<u64> {
+        let (from, mut segments) = (std::mem::take(&mut self.offset), self.segments.iter());
+        while self.offset <= from
+            && let Some(segment) = segments.next()
+        {
+            self.offset += segment.len;
+        }
+        from..self.offset
     }
 
     /// The next records with their offsets: one, and more up to `most_bytes`. `None` at the end.
@@ -147,10 +161,36 @@ impl Files {
         self.files.range((author, String::new())..).take_while(move |(key, _)| key.0 == author)
     }
 
-    /// Lists whatever has been confirmed since the last call.
+    /// Fails if any of this part of the output is lost, since files may then be missing from the listing, or void.
+    pub fn check_whole(&self, part: &Range<u64>) -> Result<()> {
+        let loss =
+            self.losses.iter().find(|(it, _)| it.start.max(part.start) < it.end.min(part.end));
+        loss.map_or(Ok(()), |(_, why)| Err(Error::Lost(why.clone())))
+    }
+
+    async fn next_past_losses(
+        &mut self,
+        reader: &mut Reader,
+    ) -> Result<Option<Vec<(u64, Record)>>> {
+        match reader.next(PIECE_BYTES).await {
+            Err(Error::Lost(why)) => self.losses.push((reader.skip_segment(), why)),
+            outcome => return outcome,
+        }
+        Ok(Some(Vec::new()))
+    }
+
+    /// Lists whatever has been confirmed since the last call, and is not lost.
     pub async fn catch_up(&mut self, store: Arc<Store>, segments: Vec<Segment>) -> Result<()> {
         let mut reader = Reader::new(store, segments, self.listed_to);
-        while let Some(records) = reader.next(PIECE_BYTES).await? {
+        for (lost, _) in self.losses.clone() {
+            reader.offset = lost.start;
+            // A disk has turned up.
+            if reader.next(0).await.is_ok() {
+                *self = Self::default();
+            }
+        }
+        reader.offset = self.listed_to;
+        while let Some(records) = self.next_past_losses(&mut reader).await? {
             for (offset, record) in records {
                 let (author, chunk) = (record.author(), record.chunk);
                 if let Stream::File(name) = chunk.stream {

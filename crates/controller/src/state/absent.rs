@@ -1,13 +1,14 @@
 //! Nodes that are down: which of them a thread waits for, and forgetting one that is gone for good.
 //!
-//! Invariant: a forgotten node's id is never used again, and its copies are never read. If the
+//! Invariant: a forgotten node's id is never used again, and its checkpoints are never read. If the
 //! machine turns up after all, it joins as a new node.
 
 use super::{Node, State};
 use crate::error::{Error, Result};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::{JobId, NodeId, ThreadKey};
 use tidewater_protocol::entry::{Entry, Holder};
+use tidewater_protocol::holders::as_holder;
 
 /// Each thread, with how much of its log is known to have been saved.
 type Copies = BTreeMap<(String, String), Vec<(ThreadKey, u64)>>;
@@ -110,7 +111,9 @@ impl State {
             for (thread, entry) in self.directory.entries(job) {
                 let holders = entry.restored_from();
                 let is_its_copy = |it: &Holder| (it.node, it.disk) == (gone.id, gone.spec.disk);
-                if !(entry.restoring || entry.exited) || !holders.iter().any(is_its_copy) {
+                if !(may_be_lost(entry) || entry.owner.is_none())
+                    || !holders.iter().any(is_its_copy)
+                {
                     continue;
                 }
                 for other in holders.iter().filter(|it| it.node != gone.id) {
@@ -126,20 +129,29 @@ impl State {
         Ok(copies)
     }
 
-    pub fn forget_node(&mut self, name: &str, force: bool) -> Result<()> {
+    pub fn node_to_forget(&self, name: &str) -> Result<NodeId> {
         let member = &self.node_named(name)?.member;
-        let id = member.id;
         if member.session.is_some() {
             return Err(Error::Refused(format!(
                 "node {name} is up; drain it and stop it, and forget it once `tidewater nodes` \
                  shows it down"
             )));
         }
+        Ok(member.id)
+    }
+
+    pub fn forget_node(&mut self, name: &str, force: bool) -> Result<()> {
+        let id = self.node_to_forget(name)?;
         let doomed = self.jobs_that_need(id);
         if let Some((job, doubted)) = doomed.first_key_value().filter(|_| !force) {
             let why = doubted.map_or(String::new(), |node| {
                 let other = self.name_of(node);
-                format!(", since {other} has restarted with a disk that may be older than it had")
+                match self.could_keep_copies(node) {
+                    true => format!(
+                        ", since {other} has restarted with a disk that may be older than it had"
+                    ),
+                    false => format!(", since {other} is down, is drained or has a bad disk"),
+                }
             });
             return Err(Error::Refused(format!(
                 "node {name} has the last copy of a checkpoint of {} jobs, such as {job}, which \
@@ -148,11 +160,12 @@ impl State {
                 doomed.len()
             )));
         }
-        let doomed = self.jobs_with_files_only_on(id);
+        let doomed = BTreeSet::from_iter(self.conclude_read_backs(id));
         if let Some(job) = doomed.first().filter(|_| !force) {
             return Err(Error::Refused(format!(
-                "node {name} has the last copy of files of {} jobs, such as {job}; bring it back, \
-                 wait for `tidewater health --wait`, or add --force",
+                "node {name} may have the last copy of files of {} jobs, such as {job}, since no node \
+                 that stays has read its own back yet; try again, bring it back, wait for \
+                 `tidewater health --wait`, or add --force",
                 doomed.len()
             )));
         }
@@ -172,8 +185,13 @@ impl State {
         self.check_capacity();
     }
 
-    /// The jobs with a thread whose other holders have lost their copies, each with any holder whose copy may
-    /// only be old. A thread that still runs counts too, since any reboot would lose it.
+    /// Whether a sound copy on the node would count.
+    fn could_keep_copies(&self, node: NodeId) -> bool {
+        self.roster.live(node).is_some_and(|it| self.roster.counts(&as_holder(it)))
+    }
+
+    /// The jobs with a thread whose other copies do not count, each with any holder that may yet have
+    /// one. A thread that still runs counts too, since any reboot would lose it.
     fn jobs_that_need(&self, node: NodeId) -> BTreeMap<JobId, Option<NodeId>> {
         let has_its_disk = |holder: &&Holder| {
             self.nodes.get(&holder.node).is_some_and(|it| it.member.spec.disk == holder.disk)
@@ -182,7 +200,9 @@ impl State {
             let holders = entry.restored_from().iter().filter(has_its_disk);
             holders.clone().find(|it| it.node == node)?;
             let mut others = holders.filter(|it| it.node != node);
-            let is_last = others.clone().all(|it| self.may_have_old_disk(it));
+            let is_last = others
+                .clone()
+                .all(|it| !self.could_keep_copies(it.node) || self.may_have_old_disk(it));
             is_last.then(|| others.next().map(|it| it.node))
         };
         let of_job = |&job| Some((job, self.directory.entries(job).find_map(|(_, it)| need(it))?));

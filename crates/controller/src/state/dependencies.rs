@@ -40,6 +40,7 @@ impl State {
     fn pass_on_end(&mut self, ended: JobId, to: JobId) {
         if let Some((Outcome::Succeeded, _)) =
             self.jobs.get(&ended).and_then(|it| it.history.end.as_ref())
+            && self.loss_of(ended.into()).is_none()
         {
             self.change_history(to, |history| history.after.retain(|&it| it != ended));
             self.review_readiness(to);

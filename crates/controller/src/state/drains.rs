@@ -64,7 +64,7 @@ impl State {
         let node = &self.nodes[&seat.node];
         Reply::Drain(if !self.nodes.values().any(Node::is_usable) {
             DrainProgress::Impossible
-        } else if self.living_on(node) > 0 || self.copies_to_move(seat.node).next().is_some() {
+        } else if self.living_on(node) > 0 || self.has_copies_to_move(seat.node) {
             DrainProgress::UnderWay
         } else {
             DrainProgress::Done
@@ -85,20 +85,29 @@ impl State {
         self.nodes.values_mut().for_each(|node| node.drain.room_made_at = self.now);
     }
 
-    /// The holders of each thread or volume with a copy on this node which, if it is draining, a node that stays
-    /// could take.
-    pub(super) fn copies_to_move(&self, id: NodeId) -> impl Iterator<Item = &Vec<Holder>> {
-        let is_due = move |holders: &[Holder]| {
-            holders.iter().any(|it| it.node == id) && self.roster.could_improve(holders)
-        };
-        let is_draining = self.roster.live(id).is_some_and(|member| member.draining);
-        let held = self.directory.held_by(id).take_while(move |_| is_draining);
-        let held =
-            held.filter(move |entry| is_due(&entry.holders) || is_due(entry.restored_from()));
-        let volumes = self.volumes.on(id).take_while(move |_| is_draining);
-        let volumes =
-            volumes.filter(move |it| is_due(&it.replicas) && self.lost_chunks(it).is_empty());
-        held.map(|entry| &entry.holders).chain(volumes.map(|volume| &volume.replicas))
+    /// The holders of each checkpoint and volume that has a copy on this node. What is lost holds up nothing.
+    pub(super) fn holdings(&self, id: NodeId) -> impl Iterator<Item = &[Holder]> {
+        let chains = self.directory.held_by(id).flat_map(|entry| {
+            let committed = Some(entry.restored_from()).filter(|it| *it != entry.holders);
+            committed.into_iter().chain([&entry.holders[..]])
+        });
+        let volumes = self.volumes.on(id).filter(|it| !it.is_all_lost());
+        chains.chain(volumes.map(|volume| &volume.replicas[..]))
+    }
+
+    fn arriving_copies(&self, id: NodeId) -> usize {
+        self.repairs.count_on(id)
+            + self.volumes.repairers().values().filter(|it| **it == id).count()
+    }
+
+    pub(super) fn has_copies_to_move(&self, id: NodeId) -> bool {
+        self.arriving_copies(id) > 0
+            || self.holdings(id).any(|it| self.roster.holds_up_drain(id, it))
+    }
+
+    /// The nodes whose copies would be the last ones without this node.
+    pub fn heirs_of(&self, id: NodeId) -> BTreeSet<NodeId> {
+        self.holdings(id).flatten().filter(|it| self.roster.counts(it)).map(|it| it.node).collect()
     }
 
     /// Forgets the nodes that drained themselves, have stayed away, and have no copy that a thread names.
@@ -107,8 +116,7 @@ impl State {
             node.drain.is_its_own
                 && node.member.session.is_none()
                 && self.now >= node.since + self.forget_after
-                && self.directory.held_by(node.member.id).next().is_none()
-                && self.volumes.on(node.member.id).next().is_none()
+                && self.holdings(node.member.id).next().is_none()
         };
         // In a cluster that has been stopped as a whole, no node has left the others.
         if !self.sessions.is_empty() {
@@ -119,7 +127,8 @@ impl State {
 
     pub fn drain_progress(&mut self, name: &str) -> Result<Drained> {
         let id = self.node_id(name)?;
-        let copies_left = self.copies_to_move(id).count() as u64;
+        let held = self.holdings(id).filter(|it| self.roster.holds_up_drain(id, it));
+        let copies_left = (held.count() + self.arriving_copies(id)) as u64;
         let seen = &mut self.nodes.get_mut(&id).expect("it was just found").drain.copies_left;
         if seen.0 != copies_left {
             *seen = (copies_left, self.now);
@@ -127,7 +136,7 @@ impl State {
         let node = &self.nodes[&id];
         let living = self.living_on(node);
         let others = || self.nodes.values().filter(|other| other.is_usable());
-        let stuck = if living == 0 {
+        let stuck = if living == 0 && (copies_left == 0 || others().next().is_some()) {
             let changed_at = node.drain.copies_left.1.max(node.last_ordered);
             (copies_left > 0 && self.now > changed_at + COPIES_PATIENCE).then(|| COPIES_STAY.into())
         } else if !node.member.draining {

@@ -4,10 +4,11 @@ use super::{Node, State};
 use crate::store::{Item, Standing, Survey};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::api::PartHealth;
-use tidewater_model::{NodeId, ThreadKey};
+use tidewater_model::{JobRef, NodeId, ThreadKey};
 use tidewater_protocol::directory::Outcome;
 use tidewater_protocol::ending::Event;
-use tidewater_protocol::entry::{Entry, Holder};
+use tidewater_protocol::entry::Entry;
+use tidewater_protocol::holders::as_holder;
 
 /// A sentence names this many things, and counts the rest.
 const MOST_NAMED: usize = 10;
@@ -46,17 +47,11 @@ impl State {
     }
 
     pub fn thread_health(&self, silent: &BTreeSet<NodeId>) -> PartHealth {
-        let is_sound = |holder: &Holder| {
-            let node = self.nodes.get(&holder.node);
-            let member =
-                node.filter(|it| !it.report.replicas.keeps_losing_copies).map(|it| &it.member);
-            !silent.contains(&holder.node)
-                && member.is_some_and(|it| it.session.is_some() && it.spec.boot == holder.boot)
-        };
         // A thread with no holders has confirmed nothing, and can be born again.
         let is_at_risk = |key, entry: &Entry| {
             let holders = entry.restored_from();
-            let too_few = holders.len() < 2 || !holders.iter().all(is_sound);
+            let too_few = !self.roster.any_may_go(holders)
+                || holders.iter().any(|it| silent.contains(&it.node));
             let awaits_room = entry.owner.is_none() || self.directory.unhoused_bytes(key).is_some();
             !holders.is_empty() && (too_few || (entry.restoring && !awaits_room))
         };
@@ -75,14 +70,18 @@ impl State {
             part.risks.push(format!("these nodes hold a lease, and do not answer: {names}"));
         }
         part.risks.extend(self.unreached_nodes().into_values().take(MOST_NAMED));
+        let has_copies = |node: &Node| self.holdings(node.member.id).next().is_some();
         let hung = self.nodes.values().filter(|node| node.report.replicas.is_disk_hung);
         part.risks.extend(
             hung.take(MOST_NAMED)
                 .map(|node| format!("the disk of {} does not answer", node.member.spec.name)),
         );
-        let failing = self.nodes.values().filter(|node| node.report.replicas.is_disk_failing);
+        let failing = self
+            .nodes
+            .values()
+            .filter(|node| node.report.replicas.is_disk_failing && has_copies(node));
         part.risks.extend(failing.take(MOST_NAMED).map(|node| {
-            format!("the disk of {} gives errors, and holds checkpoints", node.member.spec.name)
+            format!("the disk of {} gives errors, and holds copies", node.member.spec.name)
         }));
         let is_sending =
             |node: &&Node| node.member.draining && node.report.transfers.outgoing_lanes > 0;
@@ -98,6 +97,7 @@ impl State {
                 "{} threads do not have their checkpoint on two machines that are up",
                 part.at_risk
             ));
+            part.risks.extend(self.uncounted_nodes());
             let lossy = self.nodes.values().filter(|it| it.report.replicas.keeps_losing_copies);
             part.risks.extend(lossy.take(MOST_NAMED).map(|node| {
                 format!("the disk of {} keeps losing checkpoints", node.member.spec.name)
@@ -106,9 +106,21 @@ impl State {
         part
     }
 
+    fn uncounted_nodes(&self) -> Option<String> {
+        let uncounted = self.roster.all_live().filter(|it| {
+            !self.roster.counts(&as_holder(it)) && self.holdings(it.id).next().is_some()
+        });
+        let names = name_some(Vec::from_iter(uncounted.map(|it| &it.spec.name)).into_iter());
+        let why = "copies do not count on these nodes, which are drained or have bad disks";
+        (!names.is_empty()).then(|| format!("{why}: {names}"))
+    }
+
     /// Why the loss of a whole rack would lose threads or leave them nowhere to run. `None` if none is declared.
     pub fn rack_risks(&self) -> Option<Vec<String>> {
-        let declared = self.roster.all_live().find(|member| !member.spec.rack.is_empty())?;
+        let Some(declared) = self.roster.all_live().find(|it| !it.spec.rack.is_empty()) else {
+            self.nodes.values().find(|node| !node.member.spec.rack.is_empty())?;
+            return Some(vec!["every node that declares a rack is down".into()]);
+        };
         if self.roster.all_live().all(|member| member.spec.shares_rack_with(&declared.spec)) {
             return Some(vec![format!("all nodes that are up are in {}", declared.spec.rack)]);
         }
@@ -139,9 +151,10 @@ impl State {
             (id, segments.max().unwrap_or(Standing::Safe))
         });
         let mut output = count(jobs, "controller", "the output of these jobs");
-        let files =
-            self.jobs.keys().filter_map(|&id| Some((id, self.standing_of_files(id, silent)?)));
-        let files = count(files, "node", "the large files of these jobs");
+        let of_job = |&id| self.standings_of_files(id, silent).into_iter().map(move |it| (id, it));
+        let mut files =
+            count(self.jobs.keys().flat_map(of_job), "node", "the large files of these jobs");
+        files.risks.extend(self.uncounted_nodes().filter(|_| files.at_risk > 0));
         (output.at_risk, output.lost) =
             (output.at_risk.max(files.at_risk), output.lost.max(files.lost));
         output.risks.extend(files.risks);
@@ -155,21 +168,38 @@ impl State {
     /// job is whole again if a disk turns up.
     pub fn note_losses(&mut self, survey: &Survey) {
         // A controller that is away brings back nothing that was lost.
-        self.lost.retain(|&item| survey.is_missing(item));
+        self.lost.retain(|&item, _| survey.is_missing(item));
         let known = self.lost.len();
         self.lost.extend(survey.lost());
         if self.lost.len() > known {
             tracing::error!("{} stored files are lost; see `tidewater health`", self.lost.len());
         }
         let running = self.jobs.iter().filter(|(_, job)| job.history.end.is_none());
-        let broken = running.filter(|(_, job)| self.has_lost_output(job));
+        let broken = running.filter(|(_, job)| self.has_lost_output(job, 0..u64::MAX));
         for job in Vec::from_iter(broken.map(|(id, _)| *id)) {
             self.step_ending(job, &Event::Discard(Outcome::Broken(OUTPUT_LOST.into())));
         }
     }
 
-    pub(super) fn has_lost_output(&self, job: &super::JobState) -> bool {
-        job.history.output.iter().any(|&segment| self.lost.contains(&Item::Output(segment)))
+    /// Whether any of this part of its output is lost.
+    fn has_lost_output(&self, job: &super::JobState, part: std::ops::Range<u64>) -> bool {
+        let mut end = 0;
+        job.history.output.iter().any(|&segment| {
+            let start = end;
+            end += segment.len;
+            let left_bytes = self.lost.get(&Item::Output(segment));
+            left_bytes.is_some_and(|left| part.start.max(start + left) < part.end.min(end))
+        })
+    }
+
+    /// What an ended job or task shows as, whatever its end was, if some of its results are lost.
+    pub(super) fn loss_of(&self, target: JobRef) -> Option<Outcome> {
+        let job = self.jobs.get(&target.job)?;
+        if !self.lost.is_empty() && self.has_lost_output(job, self.output_span(target).0) {
+            return Some(Outcome::Broken(OUTPUT_LOST.into()));
+        }
+        let why = tidewater_protocol::chunks::LOST;
+        self.volumes.has_lost_files(target).then(|| Outcome::Broken(why.into()))
     }
 
     /// The job goes on wherever nodes have the file, and is mended by any upload of it.
@@ -177,7 +207,7 @@ impl State {
         let spec = &job.submission.job.spec;
         let inputs = spec.inputs.iter().map(|input| (&input.name, input.digest));
         let mut files = inputs.chain([(&spec.name, spec.program)]);
-        let (name, _) = files.find(|(_, digest)| self.lost.contains(&Item::Blob(*digest)))?;
+        let (name, _) = files.find(|(_, digest)| self.lost.contains_key(&Item::Blob(*digest)))?;
         Some(format!(
             "the controllers have lost {name}, so its threads cannot go to other nodes; start any \
              job with that file to upload it again"

@@ -1,6 +1,5 @@
 //! Jobs, as the API shows them.
 
-use super::health::OUTPUT_LOST;
 use super::{JobState, Scope, State};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::api::{self, JobInfo, STATUS_CANCELLED, STATUS_TIDEWATER_FAILED};
@@ -89,10 +88,7 @@ impl State {
             (state, Some(status), reason)
         };
         let (state, exit_status, reason) = match (&history.end, tally) {
-            (Some(_), _) if self.has_lost_output(job) => {
-                ended(&Outcome::Broken(OUTPUT_LOST.into()))
-            }
-            (Some((outcome, _)), _) => ended(outcome),
+            (Some((outcome, _)), _) => ended(self.loss_of(id.into()).as_ref().unwrap_or(outcome)),
             _ if history.is_queued && self.is_held_on_disk(id) => {
                 (api::JobState::Suspended, None, None)
             }

@@ -188,6 +188,7 @@ impl State {
             uploads: Default::default(),
             lost: Default::default(),
             garbage: Default::default(),
+            read_backs: Default::default(),
             stopping: Default::default(),
             held_successes: Default::default(),
             disks: Default::default(),

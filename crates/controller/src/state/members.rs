@@ -96,6 +96,9 @@ impl State {
         {
             return Reply::Busy("a node must declare some CPU and some memory".into());
         }
+        if let Some(owner) = self.rightful_owner_of_folder(&spec) {
+            return Reply::ForeignFolder(owner);
+        }
         self.fail_jobs_of_a_lost_history(affiliation);
         let known = self.node_names.get(&spec.name).map(|id| &self.nodes[id]);
         let id = known.map_or(NodeId(self.last_ids.node.0 + 1), |node| node.member.id);
@@ -122,8 +125,21 @@ impl State {
         self.joined(seat, affiliation)
     }
 
+    /// The name of another node whose folder this one has started on, for as long as either has copies. To admit
+    /// it would write off those of both.
+    fn rightful_owner_of_folder(&self, spec: &NodeSpec) -> Option<String> {
+        let known = self.node_named(&spec.name).ok();
+        if known.is_some_and(|it| it.member.spec.disk == spec.disk) {
+            return None;
+        }
+        let owner = self.nodes.values().find(|it| it.member.spec.disk == spec.disk)?;
+        let has_copies = |node: &Node| self.holdings(node.member.id).next().is_some();
+        (has_copies(owner) || known.is_some_and(has_copies)).then(|| owner.member.spec.name.clone())
+    }
+
     fn joined(&self, seat: Seat, affiliation: &Affiliation) -> Reply {
-        let positions = affiliation.set_aside.keys().copied();
+        let positions =
+            affiliation.set_aside.keys().chain(affiliation.volumes_set_aside.keys()).copied();
         let included = positions.filter(|&position| self.lineage.includes(position)).collect();
         let lease = self.nodes[&seat.node].lease;
         Reply::Joined { seat, lease, position: self.position(), included }

@@ -30,6 +30,7 @@ mod placement;
 mod planning;
 mod published;
 mod queue;
+mod read_backs;
 mod removal;
 mod repairs;
 mod rounds;
@@ -142,7 +143,7 @@ pub struct State {
     tombstones: BTreeMap<u64, removal::Tombstone>,
     uploads: uploads::Uploads,
     /// What no controller held when all of them last answered.
-    lost: BTreeSet<Item>,
+    lost: BTreeMap<Item, u64>,
     stopping: stopping::Stops,
     stalls: stalls::Stalls,
     setbacks: setbacks::Setbacks,
@@ -154,6 +155,7 @@ pub struct State {
     volumes: tidewater_protocol::chunks::Volumes,
     volume_upkeep: volume_upkeep::VolumeUpkeep,
     garbage: garbage::Garbage,
+    read_backs: read_backs::ReadBacks,
 
     /// Nothing is placed before this, because most of the cluster is expected back.
     gather_until: Duration,

@@ -7,6 +7,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 use tidewater_model::{JobId, NodeId, ThreadId, ThreadKey};
 use tidewater_protocol::entry::Holder;
+use tidewater_protocol::holders::note_failure;
 use tidewater_protocol::recovery::Sought;
 use tidewater_protocol::wire::peer::Repair;
 
@@ -23,7 +24,7 @@ pub(super) struct Repairs {
     /// The node that is copying each.
     under_way: BTreeMap<ThreadKey, NodeId>,
     /// When each may be tried again, and the nodes that have failed at it.
-    failed: BTreeMap<ThreadKey, (Duration, BTreeSet<NodeId>)>,
+    failed: BTreeMap<ThreadKey, (Duration, Vec<NodeId>)>,
 }
 
 pub struct PendingRepair {
@@ -38,6 +39,10 @@ impl Repairs {
     /// The node that may read the thread's copies, though it is not its owner.
     pub fn repairer(&self, key: ThreadKey) -> Option<NodeId> {
         self.under_way.get(&key).copied()
+    }
+
+    pub fn count_on(&self, node: NodeId) -> usize {
+        self.under_way.values().filter(|it| **it == node).count()
     }
 }
 
@@ -91,9 +96,8 @@ impl State {
     fn choose_repair(&self, key: ThreadKey) -> Option<PendingRepair> {
         let entry = self.directory.entry(key)?;
         let holders = entry.restored_from();
-        let has_failed =
-            |node| self.repairs.failed.get(&key).is_some_and(|it| it.1.contains(&node));
-        let (target, kept) = self.roster.choose_repair(key, holders, has_failed)?;
+        let failed = self.repairs.failed.get(&key).map_or(&[][..], |it| &it.1);
+        let (target, kept) = self.roster.choose_repair(key, holders, failed)?;
         let tenant = self.jobs.get(&key.job)?.submission.job.tenant;
         let weight = self.tenants.get(&tenant).map_or(1.0, |it| it.weight);
         let chain = Sought { key, epoch: entry.epoch, point: entry.committed().cloned() };
@@ -108,12 +112,17 @@ impl State {
         self.repairs.under_way.remove(&key);
         if outcome == Ok(target.boot) {
             self.repairs.failed.remove(&key);
+            let present = self.directory.entry(key).map_or(&[][..], |it| it.restored_from());
+            let kept = self.roster.keep_beside(target, present, |it| Some(*it) == kept);
+            if !self.roster.may_replace(present, target, kept) {
+                return;
+            }
             let holders = BTreeSet::from_iter(kept.into_iter().chain([target]));
             return self.directory.record_repair(key, epoch, Vec::from_iter(holders));
         }
         let (retry_at, nodes) = self.repairs.failed.entry(key).or_default();
         *retry_at = self.now + RETRY_AFTER;
-        if let (true, Err(why)) = (nodes.insert(target.node), outcome) {
+        if let (true, Err(why)) = (note_failure(nodes, target.node), outcome) {
             tracing::info!(
                 "{} cannot take a copy of thread {key}: {why}",
                 self.name_of(target.node)

@@ -34,7 +34,7 @@ impl State {
     /// The part of a job's output in which a task's records lie, and whether the task has ended.
     /// For the whole job it is all.
     pub fn output_span(&self, target: JobRef) -> (Range<u64>, bool) {
-        let job = &self.jobs[&target.job];
+        let Some(job) = self.jobs.get(&target.job) else { return (0..0, true) };
         let end = target.task.and_then(|index| job.tasks.as_ref()?.end_of(index));
         let start = self
             .runner(target)

@@ -93,7 +93,7 @@ impl State {
             (_, true)
                 if threads > 0
                     || node.report.transfers.outgoing_lanes > 0
-                    || self.copies_to_move(node.member.id).next().is_some() =>
+                    || self.has_copies_to_move(node.member.id) =>
             {
                 NodeState::Draining
             }

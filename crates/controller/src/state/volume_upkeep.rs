@@ -6,10 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 use tidewater_model::{JobId, NodeId, ThreadKey};
-use tidewater_protocol::chunks::{ChunkId, LOST, Runs, Volume, VolumeId, VolumeName, Writer};
+use tidewater_protocol::chunks::{ChunkId, Fate, LOST, Runs, Volume, VolumeId, VolumeName, Writer};
 use tidewater_protocol::directory::Outcome;
 use tidewater_protocol::ending::Event;
 use tidewater_protocol::entry::Holder;
+use tidewater_protocol::holders::note_failure;
 use tidewater_protocol::wire::chunks::{Repaired, VolumeRepair};
 
 /// How many volumes one decision looks at.
@@ -23,15 +24,20 @@ const RETRY_LOST_AFTER: Duration = Duration::from_secs(20);
 pub(super) struct VolumeUpkeep {
     scanned_to: VolumeId,
     failures: BTreeMap<VolumeId, Failure>,
+    /// Nodes that have some of a volume and are not its replicas, as after a restore or a repair that broke off.
+    spares: BTreeMap<VolumeId, BTreeSet<NodeId>>,
+    /// The copies that have been damaged. One that is so again goes to another disk.
+    damaged: BTreeSet<(VolumeId, NodeId)>,
 }
 
 /// Of the repairs of one volume since its last success.
 #[derive(Default)]
 struct Failure {
     retry_at: Duration,
-    nodes: BTreeSet<NodeId>,
-    /// What no replica had when all of them last answered.
-    lost: Vec<ChunkId>,
+    search_at: Duration,
+    nodes: Vec<NodeId>,
+    /// What no disk gave at the last try. An error may pass, so it takes two tries to call a chunk lost.
+    missing: Vec<ChunkId>,
 }
 
 #[derive(Default)]
@@ -50,7 +56,9 @@ pub struct PendingVolumeRepair {
     pub contact: String,
     pub request: VolumeRepair,
     target: Holder,
-    kept: Option<NodeId>,
+    kept: Option<Holder>,
+    /// The target is a sound replica, and looks only for what is lost.
+    is_search: bool,
 }
 
 impl State {
@@ -61,11 +69,14 @@ impl State {
         self.volume_upkeep.scanned_to =
             next.get(SCANNED_AT_ONCE - 1).map_or(VolumeId(0), |it| it.0);
         self.volume_upkeep.failures.retain(|id, _| self.volumes.get(*id).is_some());
+        self.volume_upkeep.damaged.retain(|(id, _)| self.volumes.get(*id).is_some());
+        self.volume_upkeep.spares.retain(|id, _| self.volumes.get(*id).is_some());
         for (id, writer, is_final) in next {
             if !is_final && self.directory.entry(writer.key).is_none_or(|entry| entry.exited) {
                 chores.ended.insert(writer);
             }
             chores.repairs.extend(self.begin_volume_repair(id));
+            chores.news.extend(self.dismiss_spares(id).into_iter().flatten());
         }
         for (node, names) in self.volumes.take_news() {
             chores.news.extend(self.contact_of(node).map(|at| (at, Vec::from_iter(names))));
@@ -81,58 +92,164 @@ impl State {
         self.volumes.chunks_of(writer)
     }
 
+    /// No copy is deleted while its volume lacks one, whoever has it.
+    pub(super) fn fate_of_volume(&mut self, node: NodeId, name: VolumeName) -> Fate {
+        if !self.lineage.includes(name.opened_at) {
+            return Fate::LeaveAlone;
+        }
+        let fate = self.volumes.fate(node, name);
+        let volume = self.volumes.get(name.id).filter(|it| it.name == name);
+        if fate != Fate::Delete || !volume.is_some_and(|it| self.needs_spares(it)) {
+            return fate;
+        }
+        if self.volume_upkeep.spares.entry(name.id).or_default().insert(node)
+            && let Some(failure) = self.volume_upkeep.failures.get_mut(&name.id)
+        {
+            failure.search_at = self.now;
+        }
+        Fate::LeaveAlone
+    }
+
+    fn needs_spares(&self, volume: &Volume) -> bool {
+        // A lease that this leader has only inherited proves nothing.
+        let is_there =
+            |it: &Holder| self.roster.is_readable(it) && self.nodes[&it.node].reports > 0;
+        !(volume.chunks.is_empty()
+            || volume.lost.is_empty() && volume.replicas.iter().all(is_there))
+    }
+
+    fn dismiss_spares(&mut self, id: VolumeId) -> Option<Vec<(String, Vec<VolumeName>)>> {
+        self.volume_upkeep.spares.get(&id)?;
+        let name = self.volumes.get(id).filter(|it| !self.needs_spares(it))?.name;
+        let spares = self.volume_upkeep.spares.remove(&id)?.into_iter();
+        Some(spares.filter_map(|node| Some((self.contact_of(node)?, vec![name]))).collect())
+    }
+
+    pub fn note_damaged_chunk(&mut self, node: NodeId, name: VolumeName, chunk: ChunkId) {
+        let replicas = |state: &Self| state.volumes.get(name.id).map(|it| it.replicas.clone());
+        let before = replicas(self);
+        self.volumes.note_damage(node, name, chunk);
+        if replicas(self) != before && !self.volume_upkeep.damaged.insert((name.id, node)) {
+            note_failure(&mut self.volume_upkeep.failures.entry(name.id).or_default().nodes, node);
+        }
+    }
+
     fn begin_volume_repair(&mut self, id: VolumeId) -> Option<PendingVolumeRepair> {
         let (volume, failure) = (self.volumes.get(id)?, self.volume_upkeep.failures.get(&id));
         let (repairers, retry_at) = (self.volumes.repairers(), failure.map(|it| it.retry_at));
         if repairers.contains_key(&id) || Some(self.now) < retry_at.max(Some(self.gather_until)) {
             return None;
         }
-        let has_failed = |node| failure.is_some_and(|it| it.nodes.contains(&node));
-        let (target, kept) =
-            self.roster.choose_repair(volume.writer.lot(id), &volume.replicas, has_failed)?;
+        let spares = self.volume_upkeep.spares.get(&id).into_iter().flatten().copied();
+        let spares = spares.filter(|&it| !volume.is_on(it) && self.roster.live(it).is_some());
+        let (lot, failed) = (volume.writer.lot(id), failure.map_or(&[][..], |it| &it.nodes));
+        let repair = match volume.replicas.iter().any(|it| self.roster.live(it.node).is_some()) {
+            true => self.roster.choose_repair(lot, &volume.replicas, failed),
+            false => {
+                let unchecked = Holder { node: spares.clone().next()?, disk: 0, boot: 0 };
+                self.roster.choose_repair(lot, &[unchecked], failed)
+            }
+        };
+        let is_search_due =
+            !volume.lost.is_empty() && failure.is_none_or(|it| self.now >= it.search_at);
+        let searcher = volume.replicas.iter().find(|it| is_search_due && self.roster.counts(it));
+        let (target, kept) = repair.or(searcher.map(|it| (*it, None)))?;
         if repairers.values().filter(|it| **it == target.node).count() >= REPAIRS_PER_NODE {
             return None;
         }
-        let tenant = self.jobs.get(&volume.writer.job)?.submission.job.tenant;
-        let weight = self.tenants.get(&tenant).map_or(1.0, |it| it.weight);
-        let (contact, copies) = (self.contact_of(target.node)?, self.copies(volume));
-        let chunks = self.volumes.begin_repair(id, target.node)?.chunks.clone();
-        let request = VolumeRepair { copies, chunks, tenant, weight };
-        Some(PendingVolumeRepair { contact, request, target, kept: kept.map(|it| it.node) })
+        let mut request = self.request_for(volume)?;
+        request
+            .copies
+            .replicas
+            .extend(spares.filter(|&it| it != target.node).map(|it| (it, self.contact_of(it))));
+        let is_search = repair.is_none();
+        if is_search {
+            volume.sound_chunks().iter().for_each(|(run, _)| request.chunks.remove(run.clone()));
+        }
+        self.volumes.begin_repair(id, target.node)?;
+        Some(PendingVolumeRepair {
+            contact: self.contact_of(target.node)?,
+            request,
+            target,
+            kept,
+            is_search,
+        })
     }
 
-    pub fn end_volume_repair(&mut self, repair: PendingVolumeRepair, mut outcome: Repaired) {
-        let PendingVolumeRepair { request, target, kept, .. } = repair;
-        let (id, name) = (request.copies.name.id, self.name_of(target.node));
-        if let Repaired::Synced { missing, .. } = &mut outcome {
-            // The rest have been released meanwhile.
-            missing.retain(|chunk| self.volumes.has(*chunk));
+    pub(super) fn request_for(&self, volume: &Volume) -> Option<VolumeRepair> {
+        let tenant = self.jobs.get(&volume.writer.job)?.submission.job.tenant;
+        let weight = self.tenants.get(&tenant).map_or(1.0, |it| it.weight);
+        Some(VolumeRepair {
+            copies: self.copies(volume),
+            chunks: volume.chunks.clone(),
+            tenant,
+            weight,
+        })
+    }
+
+    pub fn end_volume_repair(&mut self, repair: PendingVolumeRepair, outcome: Repaired) {
+        let PendingVolumeRepair { request, target, kept, is_search, .. } = repair;
+        let id = request.copies.name.id;
+        let Some(missing) = self.judge_volume_repair(id, target, outcome) else {
+            return self.volumes.end_repair(id, None, None);
+        };
+        let replicas = &self.volumes.get(id).expect("it was just judged").replicas;
+        let kept = self.roster.keep_beside(target, replicas, |it| Some(*it) == kept);
+        let is_made = !is_search && self.roster.may_replace(replicas, target, kept);
+        self.volumes.end_repair(id, is_made.then_some(target), kept.map(|it| it.node));
+        self.volume_upkeep.failures.remove(&id);
+        if is_made || is_search {
+            self.volumes.note_lost(id, target.node, &missing);
         }
-        let is_whole = outcome == Repaired::Synced { boot: target.boot, missing: Vec::new() };
-        self.volumes.end_repair(id, is_whole.then_some(target), kept);
-        if is_whole {
-            return drop(self.volume_upkeep.failures.remove(&id));
+        if is_search && missing.len() == request.chunks.numbers().count() {
+            self.volume_upkeep.failures.entry(id).or_default().search_at =
+                self.now + RETRY_LOST_AFTER;
         }
+        if !missing.is_empty() {
+            self.fail_for_lost_volume(id);
+        }
+    }
+
+    /// Returns the chunks that are lost, if the target has all the others. Otherwise notes the failure.
+    fn judge_volume_repair(
+        &mut self,
+        id: VolumeId,
+        target: Holder,
+        outcome: Repaired,
+    ) -> Option<Vec<ChunkId>> {
+        let (volume, name) = (self.volumes.get(id)?, self.name_of(target.node));
         let failure = self.volume_upkeep.failures.entry(id).or_default();
-        let is_news = failure.nodes.insert(target.node);
         failure.retry_at = self.now + RETRY_AFTER;
-        match outcome {
-            Repaired::Synced { missing, .. } if !missing.is_empty() => {
-                (failure.lost, failure.retry_at) = (missing, self.now + RETRY_LOST_AFTER);
-                self.fail_for_lost_volume(id);
+        let why = match outcome {
+            Repaired::Synced { boot, mut missing } if boot == target.boot => {
+                // The rest have been released meanwhile.
+                missing.retain(|chunk| volume.chunks.contains_key(&chunk.0));
+                let before = std::mem::replace(&mut failure.missing, missing.clone());
+                let is_lost = |it: &ChunkId| {
+                    volume.lost.contains_key(&it.0) || before.binary_search(it).is_ok()
+                };
+                return missing.iter().all(is_lost).then_some(missing);
             }
-            Repaired::Failed(why) if is_news => {
-                tracing::info!("{name} cannot take a copy of volume {}: {why}", id.0)
-            }
-            _ => {}
+            Repaired::Synced { .. } => "it has restarted".into(),
+            Repaired::Failed(why) => why,
+        };
+        if note_failure(&mut failure.nodes, target.node) {
+            tracing::info!("{name} cannot take a copy of volume {}: {why}", id.0);
         }
+        None
     }
 
     /// The node has been forgotten.
     pub(super) fn write_off_volumes(&mut self, node: NodeId) {
-        let lost = self.volumes.on(node).filter(|it| self.standing_of(it) == Standing::Lost);
-        let lost = Vec::from_iter(lost.map(|volume| volume.name.id));
-        lost.into_iter().for_each(|id| self.fail_for_lost_volume(id));
+        let lost = self
+            .volumes
+            .on(node)
+            .filter(|it| !it.chunks.is_empty() && self.copies(it).replicas.is_empty());
+        let lost = lost.map(|it| (it.name.id, Vec::from_iter(it.chunks.numbers().map(ChunkId))));
+        for (id, chunks) in Vec::from_iter(lost) {
+            self.volumes.note_lost(id, node, &chunks);
+            self.fail_for_lost_volume(id);
+        }
     }
 
     fn fail_for_lost_volume(&mut self, id: VolumeId) {
@@ -142,51 +259,22 @@ impl State {
         }
     }
 
-    pub(super) fn is_chunk_lost(&self, volume: &Volume, chunk: ChunkId) -> bool {
-        self.lost_chunks(volume).contains(&chunk) || self.copies(volume).replicas.is_empty()
-    }
-
-    pub(super) fn lost_chunks(&self, volume: &Volume) -> &[ChunkId] {
-        self.volume_upkeep.failures.get(&volume.name.id).map_or(&[], |failure| &failure.lost)
-    }
-
-    fn standing_of(&self, volume: &Volume) -> Standing {
-        let replicas = &volume.replicas;
-        if volume.chunks.is_empty() {
-            Standing::Safe
-        } else if self.lost_chunks(volume).iter().any(|chunk| self.volumes.has(*chunk))
-            || replicas.iter().all(|it| !self.nodes.contains_key(&it.node))
-        {
-            Standing::Lost
-        } else if replicas.len() > 1 && self.roster.are_sound(replicas) {
-            Standing::Safe
-        } else {
-            Standing::AtRisk
-        }
-    }
-
-    /// The worst of the job's volumes, while these nodes do not answer.
-    pub(super) fn standing_of_files(
+    /// How the job's large files stand while these nodes do not answer. A loss hides no risk to the rest.
+    pub(super) fn standings_of_files(
         &self,
         job: JobId,
         silent: &BTreeSet<NodeId>,
-    ) -> Option<Standing> {
-        let judge = |volume: &Volume| match self.standing_of(volume) {
-            Standing::Safe if silent.iter().any(|&node| volume.is_on(node)) => Standing::AtRisk,
-            standing => standing,
+    ) -> BTreeSet<Standing> {
+        let judge = |volume: &Volume| {
+            let is_safe = volume.chunks.is_empty()
+                || volume.is_all_lost()
+                || self.roster.any_may_go(&volume.replicas)
+                    && !silent.iter().any(|&node| volume.is_on(node));
+            [
+                (!is_safe).then_some(Standing::AtRisk),
+                (!volume.lost.is_empty()).then_some(Standing::Lost),
+            ]
         };
-        self.volumes.of_job(job).map(judge).max()
-    }
-
-    /// The jobs with a volume of which no other node is known to have a whole copy.
-    pub(super) fn jobs_with_files_only_on(&self, node: NodeId) -> BTreeSet<JobId> {
-        let is_whole = |it: &Holder| {
-            self.nodes.get(&it.node).is_some_and(|other| other.member.spec.boot == it.boot)
-        };
-        let is_last = |volume: &&Volume| {
-            !volume.chunks.is_empty()
-                && !volume.replicas.iter().any(|it| it.node != node && is_whole(it))
-        };
-        self.volumes.on(node).filter(is_last).map(|volume| volume.writer.job).collect()
+        self.volumes.of_job(job).flat_map(judge).flatten().collect()
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use tidewater_model::units::Size;
 use tidewater_model::{JobId, JobRef, NodeId};
 use tidewater_protocol::chunks::{
-    ChunkId, Copies, Fate, LOST, NoRoom, Volume, VolumeId, VolumeName, Writer,
+    ChunkId, Copies, LOST, NoRoom, Volume, VolumeId, VolumeName, Writer,
 };
 use tidewater_protocol::ending::Obstacle;
 use tidewater_protocol::entry::Holder;
@@ -33,14 +33,10 @@ impl State {
             }
             VolumeQuestion::Owner(..) => VolumeReply::Later,
             VolumeQuestion::Fates(names) => {
-                let fate = |name: &VolumeName| match self.lineage.includes(name.opened_at) {
-                    true => self.volumes.fate(node, *name),
-                    false => Fate::LeaveAlone,
-                };
-                VolumeReply::Fates(names.iter().map(fate).collect())
+                VolumeReply::Fates(names.iter().map(|it| self.fate_of_volume(node, *it)).collect())
             }
             VolumeQuestion::Damaged(chunks) => {
-                chunks.iter().for_each(|&(name, id)| self.volumes.note_damage(node, name, id));
+                chunks.iter().for_each(|&(name, id)| self.note_damaged_chunk(node, name, id));
                 VolumeReply::Done
             }
         }
@@ -98,8 +94,12 @@ impl State {
     ) -> Result<Option<Vec<Holder>>, NoRoom> {
         let has_room = |node| !full.contains(&node);
         let lot = writer.lot(self.last_ids.volume);
-        let choose =
-            |usable: &dyn Fn(NodeId) -> bool| self.roster.choose(lot, node, &[], None, &[], usable);
+        // The drain of the writer's own node cannot have ended, and will wait for this volume.
+        let is_watched = |it: &Holder| it.node == node || !self.roster.is_draining(it.node);
+        let choose = |usable: &dyn Fn(NodeId) -> bool| {
+            let chosen = self.roster.choose(lot, node, &[], None, &[], usable);
+            chosen.filter(|it| it.iter().any(is_watched))
+        };
         let chosen =
             choose(&|node| has_room(node) && !failed.contains(&node)).or_else(|| choose(&has_room));
         if chosen.is_some()
@@ -137,7 +137,8 @@ impl State {
     pub fn copies_of(&self, job: JobId, chunk: ChunkId) -> Result<Copies> {
         let is_it = |it: &&Volume| it.writer.job == job && it.chunks.contains_key(&chunk.0);
         let volume = self.volumes.get(chunk.volume()).filter(is_it);
-        let volume = volume.filter(|it| !self.is_chunk_lost(it, chunk));
+        let volume = volume
+            .filter(|it| !it.lost.contains_key(&chunk.0) && !self.copies(it).replicas.is_empty());
         let volume = volume.ok_or_else(|| Error::Lost(format!("job {job}: {LOST}")))?;
         let copies = self.copies(volume);
         if copies.replicas.iter().any(|(_, address)| address.is_some()) {
@@ -156,8 +157,7 @@ impl State {
             let volume = self.copies_of(job, ChunkId(chunks.start))?.name.id;
             let volume = self.volumes.get(volume).expect("it has the chunk");
             let run = volume.chunks.get_key_value(&chunks.start).expect("it has the chunk").0;
-            let lost =
-                self.lost_chunks(volume).iter().map(|it| it.0).filter(|it| *it > chunks.start);
+            let lost = volume.lost.numbers().filter(|it| *it > chunks.start);
             chunks.start = lost.fold(run.end, u64::min);
         }
         Ok(())

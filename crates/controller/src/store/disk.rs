@@ -195,9 +195,9 @@ impl Disk {
         match (self.known_bytes(name, &slot), fs::metadata(self.path_of(name))) {
             (Some(known), _) if known >= needed => Replica::Whole,
             (Some(_), _) if slot.is_unreadable.load(Relaxed) => Replica::Unchecked,
-            (Some(_), _) => Replica::Lacking,
-            (None, Ok(file)) if file.len() < needed => Replica::Lacking,
-            (None, Err(error)) if error.kind() == ErrorKind::NotFound => Replica::Lacking,
+            (Some(known), _) => Replica::Lacking(known),
+            (None, Ok(file)) if file.len() < needed => Replica::Lacking(0),
+            (None, Err(error)) if error.kind() == ErrorKind::NotFound => Replica::Lacking(0),
             (None, _) => Replica::Unchecked,
         }
     }

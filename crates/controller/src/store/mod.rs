@@ -208,11 +208,18 @@ impl Store {
         Ok(Segment { len: segment.len + frames.len() as u64, ..segment })
     }
 
-    /// Frames from `from` on. Rot that the read finds is mended from another controller.
+    /// Frames from `from` on. Rot that the read finds is mended from another controller. If the segment's end
+    /// is lost, what comes before that can still be read.
     pub async fn read(&self, segment: Segment, from: u64, most_bytes: usize) -> io::Result<Frames> {
         let attempt = async || {
-            self.hold(Item::Output(segment)).await?;
-            block_in_place(|| self.disk.read(segment.id, from..segment.len, most_bytes))
+            let end = match self.hold(Item::Output(segment)).await {
+                Err(error) if is_lost(&error) => {
+                    let left_bytes = block_in_place(|| self.disk.segment_bytes(segment.id))?;
+                    Some(left_bytes).filter(|&end| from < end).ok_or(error)?
+                }
+                held => held.map(|()| segment.len)?,
+            };
+            block_in_place(|| self.disk.read(segment.id, from..end.min(segment.len), most_bytes))
         };
         match attempt().await {
             Err(error) if error.kind() == ErrorKind::InvalidData => attempt().await,

@@ -14,7 +14,8 @@ use tokio::task::block_in_place;
 pub(super) enum Replica {
     Whole,
     Unchecked,
-    Lacking,
+    /// It is known to have so many of the first bytes.
+    Lacking(u64),
 }
 
 /// One controller's answer.
@@ -41,6 +42,8 @@ pub struct Survey {
     pub troubles: Vec<String>,
     /// The items that are not safe, and how many whole copies each has.
     short: BTreeMap<Item, (Standing, usize)>,
+    /// How much of the start of each lost item some controller has.
+    remains: BTreeMap<Item, u64>,
 }
 
 impl Survey {
@@ -62,8 +65,9 @@ impl Survey {
         self.short.get(&item).is_some_and(|(_, copies)| *copies == 0)
     }
 
-    pub fn lost(&self) -> impl Iterator<Item = Item> {
-        self.short.iter().filter(|(_, found)| found.0 == Standing::Lost).map(|(item, _)| *item)
+    /// Each with the length of what is left of it.
+    pub fn lost(&self) -> impl Iterator<Item = (Item, u64)> {
+        self.remains.iter().map(|(item, bytes)| (*item, *bytes))
     }
 }
 
@@ -111,16 +115,23 @@ fn tally(items: &[Item], answers: &[(&str, Option<Inventory>)]) -> Survey {
     if controllers == 2 {
         troubles.push("two controllers can store nothing without each other; run three".into());
     }
+    let mut remains = BTreeMap::new();
     let judge = |(index, &item): (usize, &Item)| {
         let replicas = answers.iter().filter_map(|(_, it)| it.as_ref()?.replicas.get(index));
-        let count = |kind| replicas.clone().filter(|&&replica| replica == kind).count();
-        match (count(Replica::Whole), count(Replica::Lacking)) {
-            (_, lacking) if lacking == controllers => Some((item, (Standing::Lost, 0))),
+        let whole = replicas.clone().filter(|it| **it == Replica::Whole).count();
+        let parts = replicas
+            .filter_map(|it| if let Replica::Lacking(bytes) = it { Some(*bytes) } else { None });
+        match (whole, parts.clone().count()) {
+            (_, lacking) if lacking == controllers => {
+                remains.insert(item, parts.max().unwrap_or(0));
+                Some((item, (Standing::Lost, 0)))
+            }
             (whole, _) if whole <= controllers / 2 => Some((item, (Standing::AtRisk, whole))),
             _ => None,
         }
     };
-    Survey { controllers, troubles, short: items.iter().enumerate().filter_map(judge).collect() }
+    let short = items.iter().enumerate().filter_map(judge).collect();
+    Survey { controllers, troubles, short, remains }
 }
 
 #[test]

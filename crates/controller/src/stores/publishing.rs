@@ -68,7 +68,7 @@ impl Publisher<'_> {
         let is_repeat = before.attempts > 1;
         abort_uploads(&self.client, self.job).await?;
         self.client.call(self.folder, StoreOp::Prepare).await?;
-        let (mut listing, segments) = self.client.leader.list_files(self.target.job).await?;
+        let (mut listing, segments) = self.client.leader.list_files(self.target).await?;
         // This takes as long as the names are, so the leader's decisions must not wait for it.
         let choose = || self.choose_names(&mut listing, before.earlier_tasks);
         let (names, files): (Vec<_>, Vec<_>) =

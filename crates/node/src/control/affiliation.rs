@@ -2,7 +2,7 @@
 //! [`tidewater_protocol::lineage`] has the rules.
 //!
 //! The file may lag, as on a full disk. An older position is in the same history, and the store has
-//! the positions that its checkpoints rest on.
+//! the positions that its checkpoints rest on. Volumes have no such record, so it is saved more often while they change.
 
 use crate::Node;
 use std::io;
@@ -11,23 +11,34 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::JobId;
 use tidewater_protocol::lineage::{Affiliation, Position};
-use tidewater_storage::{Chains, small_file};
+use tidewater_storage::{Chains, VolumeStore, small_file};
 use tokio::task::spawn_blocking;
 
 const FILE: &str = "cluster";
 const SAVE_EVERY: Duration = Duration::from_secs(5);
+const SAVE_EVERY_WHILE_VOLUMES_CHANGE: Duration = Duration::from_millis(250);
 
-pub fn load(dir: &Path, chains: &Chains) -> io::Result<Affiliation> {
+pub fn load(dir: &Path, chains: &Chains, volumes: &VolumeStore) -> io::Result<Affiliation> {
     let mut affiliation: Affiliation = small_file::read(&dir.join(FILE))?.unwrap_or_default();
-    affiliation.doubt(chains.bases());
+    if let Some(doubted) = affiliation.doubt(chains.bases()) {
+        affiliation.set_volumes_aside(doubted, volumes.names());
+    }
     Ok(affiliation)
 }
 
 /// Saves it as soon as the node has joined, and from time to time. Never returns.
 pub async fn keep_saving(node: Arc<Node>) {
     let mut saved = node.controllers.affiliation().clone();
+    let mut pause = SAVE_EVERY;
     loop {
-        _ = tokio::time::timeout(SAVE_EVERY, node.joined.notified()).await;
+        tokio::select! {
+            () = node.joined.notified() => {}
+            () = tokio::time::sleep(pause) => pause = SAVE_EVERY.min(pause.mul_f64(1.5)),
+            () = node.volumes_changed.notified() => {
+                pause = SAVE_EVERY_WHILE_VOLUMES_CHANGE;
+                tokio::time::sleep(pause).await;
+            }
+        }
         let (path, now) = (node.dir.join(FILE), node.controllers.affiliation().clone());
         if now != saved {
             match spawn_blocking(move || small_file::write(&path, &now).map(|()| now)).await {
@@ -54,6 +65,9 @@ impl Node {
     pub fn leave_catalog(&self) {
         let held = self.chains.jobs();
         let mut affiliation = self.controllers.affiliation();
+        if let Some(seen) = affiliation.seen {
+            affiliation.set_volumes_aside(seen, self.volumes.names());
+        }
         affiliation.leave(held);
         let kept: usize = affiliation.set_aside.values().map(|jobs| jobs.len()).sum();
         tracing::warn!(

@@ -68,7 +68,10 @@ impl Controllers {
             };
         };
         match self.endpoint.call(&steward, &Request::StewardHeartbeat(heartbeat), lease).await {
-            Ok(renewed @ Reply::Renewed { .. }) => return Some(renewed),
+            Ok(renewed @ Reply::Renewed { .. }) => {
+                self.note_call(true);
+                return Some(renewed);
+            }
             _ if self.steward.borrow().as_ref() == Some(&steward) => self.doubt_all(lease),
             _ => {}
         }

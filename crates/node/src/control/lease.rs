@@ -64,6 +64,11 @@ async fn join(node: &Node) -> (Seat, Duration) {
                 return (seat, lease);
             }
             Some(Reply::Stranger { .. }) => node.leave_catalog(),
+            Some(Reply::ForeignFolder(owner)) if attempt % 100 == 1 => tracing::warn!(
+                "cannot join: {} is the folder of node {owner}; give this node its own, or wait \
+                 until the copies of both have been made elsewhere",
+                node.dir.display()
+            ),
             _ => {}
         }
         if attempt.is_multiple_of(100) {

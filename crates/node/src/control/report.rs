@@ -50,7 +50,8 @@ impl Session {
                 is_disk_hung: self.node.disk.is_hung(),
                 is_disk_failing: self.node.is_disk_failing.load(Relaxed),
                 accepts_one_copy: self.node.single_machine,
-                keeps_losing_copies: self.node.chains.keeps_losing_copies(),
+                keeps_losing_copies: self.node.chains.keeps_losing_copies()
+                    || self.node.volumes.keeps_losing_copies(),
                 journal: self.node.chains.journal_span(),
             },
             unfit_for: self.unfit.report(),

@@ -17,7 +17,7 @@ pub async fn keep_probing(node: Arc<Node>) {
         tokio::time::sleep(PROBE_EVERY).await;
         let node = node.clone();
         let _ = tokio::task::spawn_blocking(move || {
-            let outcome = match node.chains.keys().is_empty() {
+            let outcome = match node.chains.keys().is_empty() && node.volumes.names().is_empty() {
                 true => Ok(()),
                 false => node.disk.time(|| probe(&node.dir)),
             };

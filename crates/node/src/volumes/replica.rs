@@ -49,6 +49,7 @@ pub async fn write_all(
     mut chunks: mpsc::Receiver<(ChunkHead, Chunk)>,
 ) -> Result<(), Refusal> {
     let volume = Arc::new(volume);
+    node.volumes_changed.notify_one();
     while let Some((head, mut chunk)) = chunks.recv().await {
         let volume = volume.clone();
         on_disk(node, tenant, move |_| volume.write(head.id, &mut chunk, head.checksum)).await?;

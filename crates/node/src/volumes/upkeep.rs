@@ -5,7 +5,7 @@
 
 use crate::Node;
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,8 +29,11 @@ const SCRUBBED_CHUNKS: usize = VOLUME_CHUNKS as usize / 2;
 pub struct Upkeep {
     /// The volumes to ask about.
     due: Mutex<BTreeSet<VolumeName>>,
-    /// A chunk of each that could not be read.
-    damaged: Mutex<BTreeMap<VolumeName, ChunkId>>,
+    /// The chunks that could not be read.
+    damaged: Mutex<BTreeSet<(VolumeName, ChunkId)>>,
+    /// The next scrub begins with this volume, or the one after where it would be.
+    scrub_from: Mutex<VolumeName>,
+    mended: Notify,
     bell: Notify,
     /// Held from each question until its answer has been acted on.
     pub(super) asking: tokio::sync::Mutex<()>,
@@ -44,10 +47,16 @@ impl Upkeep {
         self.bell.notify_one();
     }
 
+    /// The volume has been mended where it was, and the disk may spoil it again.
+    pub(super) fn scrub_soon(&self, name: VolumeName) {
+        *self.scrub_from.lock() = name;
+        self.mended.notify_one();
+    }
+
     pub(super) fn note_damage(&self, name: VolumeName, chunk: ChunkId) {
         let mut damaged = self.damaged.lock();
         if damaged.len() < MOST_NEWS {
-            damaged.insert(name, chunk);
+            damaged.insert((name, chunk));
         }
         self.bell.notify_one();
     }
@@ -58,6 +67,7 @@ pub async fn tend(node: Arc<Node>) {
     let follow_news = async {
         loop {
             node.volume_upkeep.bell.notified().await;
+            node.volumes_changed.notify_one();
             let names = Vec::from_iter(take(&mut *node.volume_upkeep.due.lock()));
             if report_damage(&node).await.and(collect_garbage(&node, names.clone()).await).is_none()
             {
@@ -67,13 +77,17 @@ pub async fn tend(node: Arc<Node>) {
         }
     };
     let make_rounds = async {
-        let (mut pause, mut scrubbed_to) = (FIRST_ROUND, VolumeName::default());
+        let mut pause = FIRST_ROUND;
         loop {
-            sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
+            let wait = pause.mul_f64(rand::random_range(0.5..1.5));
+            if tokio::time::timeout(wait, node.volume_upkeep.mended.notified()).await.is_ok() {
+                pause = FIRST_ROUND;
+                sleep(LEAST_PAUSE).await;
+            }
             Chunk::free_spare_buffers();
             if collect_garbage(&node, node.volumes.names()).await.is_some() {
                 pause = LONGEST_ROUND.min(2 * pause);
-                scrub(&node, &mut scrubbed_to).await;
+                scrub(&node).await;
             }
         }
     };
@@ -113,7 +127,12 @@ pub(super) async fn collect_garbage(node: &Arc<Node>, names: Vec<VolumeName>) ->
 }
 
 fn obey(node: &Node, (name, fate): (VolumeName, Fate)) {
+    let is_set_aside = node.controllers.affiliation().is_volume_set_aside(name);
     let missing = node.disk.time(|| match fate {
+        Fate::Keep { chunks, .. } if is_set_aside => {
+            node.volumes.trim(name, &chunks, ChunkId(name.id.chunks().start))
+        }
+        Fate::Delete if is_set_aside => Ok(None),
         Fate::Keep { chunks, below } => node.volumes.trim(name, &chunks, below),
         Fate::Delete => node.volumes.delete(name).and(Ok(None)),
         Fate::LeaveAlone => Ok(None),
@@ -125,22 +144,24 @@ fn obey(node: &Node, (name, fate): (VolumeName, Fate)) {
 }
 
 /// Reads whole volumes back, going on from the last.
-async fn scrub(node: &Arc<Node>, scrubbed_to: &mut VolumeName) -> Option<()> {
+async fn scrub(node: &Arc<Node>) -> Option<()> {
     let (mut names, mut chunks_read) = (node.volumes.names(), 0);
-    let next = names.partition_point(|name| name <= scrubbed_to);
+    let from = *node.volume_upkeep.scrub_from.lock();
+    let next = names.partition_point(|name| *name < from);
     names.rotate_left(next);
     for (name, fate) in ask_fates(node, names.chunks(NAMES_AT_ONCE).next()?).await? {
         let Fate::Keep { chunks, .. } = fate else { continue };
         if chunks_read >= SCRUBBED_CHUNKS {
             break;
         }
-        (*scrubbed_to, chunks_read) = (name, chunks_read + chunks.numbers().count());
+        *node.volume_upkeep.scrub_from.lock() = VolumeName { secret: u64::MAX, ..name };
+        chunks_read += chunks.numbers().count();
         let node = node.clone();
         let read_back = move || {
             let is_damaged =
                 |id: &_| matches!(node.disk.time(|| node.volumes.read(name, *id)), Ok(None));
-            let damaged = chunks.numbers().map(ChunkId).find(is_damaged);
-            damaged.into_iter().for_each(|id| node.volume_upkeep.note_damage(name, id));
+            let damaged = chunks.numbers().map(ChunkId).filter(is_damaged);
+            damaged.for_each(|id| node.volume_upkeep.note_damage(name, id));
         };
         spawn_blocking(read_back).await.ok()?;
     }

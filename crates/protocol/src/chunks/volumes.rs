@@ -9,13 +9,14 @@ use crate::entry::Holder;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeBounds};
-use tidewater_model::{JobId, NodeId, ThreadId, ThreadKey};
+use tidewater_model::{JobId, JobRef, NodeId, ThreadId, ThreadKey};
 
 #[derive(Clone, Debug, Default)]
 pub struct Volumes {
     all: BTreeMap<VolumeId, Volume>,
     by_writer: BTreeSet<(Writer, VolumeId)>,
     by_replica: BTreeSet<(NodeId, VolumeId)>,
+    with_losses: BTreeSet<(JobId, Option<u32>, VolumeId)>,
     /// How many volumes each job has, and their bytes.
     by_job: BTreeMap<JobId, (u64, u64)>,
     /// The node that is making a copy of each.
@@ -38,6 +39,9 @@ pub struct Volume {
     pub is_open: bool,
     /// Its thread has ended, and it has only what was delivered.
     pub is_final: bool,
+    /// Those of its chunks that no disk had when all last answered. Its replicas have the rest.
+    #[serde(default)]
+    pub lost: Runs<()>,
 }
 
 /// A thread, and the job whose output it adds to. That is its own, unless it belongs to a task of an array.
@@ -72,6 +76,17 @@ impl Volume {
         self.chunks.iter().map(|(run, len)| (run.end - run.start) * u64::from(*len)).sum()
     }
 
+    /// Its chunks, but for those that are lost.
+    pub fn sound_chunks(&self) -> Runs<u32> {
+        let mut chunks = self.chunks.clone();
+        self.lost.iter().for_each(|(run, _)| chunks.remove(run.clone()));
+        chunks
+    }
+
+    pub fn is_all_lost(&self) -> bool {
+        !self.lost.is_empty() && self.sound_chunks().is_empty()
+    }
+
     pub fn is_on(&self, node: NodeId) -> bool {
         self.replicas.iter().any(|it| it.node == node)
     }
@@ -84,7 +99,16 @@ impl Volumes {
         self.by_replica.extend(volume.replicas.iter().map(|it| (it.node, id)));
         let (count, bytes) = self.by_job.entry(volume.writer.job).or_default();
         (*count, *bytes) = (*count + 1, *bytes + volume.bytes());
+        if volume.is_final && !volume.lost.is_empty() {
+            self.with_losses.insert((volume.writer.job, volume.writer.task, id));
+        }
         self.all.insert(id, volume);
+    }
+
+    /// Whether a part of a file that the job or task delivered is lost.
+    pub fn has_lost_files(&self, JobRef { job, task }: JobRef) -> bool {
+        let last = (job, task.or(Some(u32::MAX)), VolumeId(u64::MAX));
+        self.with_losses.range((job, task, VolumeId(0))..=last).next().is_some()
     }
 
     pub fn get(&self, id: VolumeId) -> Option<&Volume> {
@@ -143,7 +167,16 @@ impl Volumes {
     pub fn open(&mut self, name: VolumeName, writer: Writer, replicas: Vec<Holder>) {
         self.close(writer);
         let (chunks, end) = (Runs::default(), ChunkId(name.id.chunks().start));
-        self.load(Volume { name, writer, replicas, chunks, end, is_open: true, is_final: false });
+        self.load(Volume {
+            name,
+            writer,
+            replicas,
+            chunks,
+            end,
+            is_open: true,
+            is_final: false,
+            lost: Runs::default(),
+        });
         self.changed.insert(name.id);
     }
 
@@ -199,11 +232,24 @@ impl Volumes {
 
     /// The node cannot read this chunk. It then counts as a replica that has restarted, until it is repaired.
     pub fn note_damage(&mut self, node: NodeId, name: VolumeName, chunk: ChunkId) {
-        if self.has(chunk) && self.all[&chunk.volume()].name == name {
+        let is_news = |it: &Volume| it.name == name && !it.lost.contains_key(&chunk.0);
+        if self.has(chunk) && is_news(&self.all[&chunk.volume()]) {
             self.change(chunk.volume(), |volume| {
                 volume.replicas.iter_mut().filter(|it| it.node == node).for_each(|it| it.boot = 0);
             });
         }
+    }
+
+    /// The node has all of the volume but these chunks, which no disk has. If it has found one that was lost,
+    /// the other replicas must fetch that.
+    pub fn note_lost(&mut self, id: VolumeId, node: NodeId, missing: &[ChunkId]) {
+        self.change(id, |volume| {
+            let lost = Runs::from_iter(missing.iter().map(|it| (it.0..it.0.saturating_add(1), ())));
+            if volume.lost.numbers().any(|it| !lost.contains_key(&it)) {
+                volume.replicas.iter_mut().filter(|it| it.node != node).for_each(|it| it.boot = 0);
+            }
+            volume.lost = lost;
+        });
     }
 
     pub fn repairers(&self) -> &BTreeMap<VolumeId, NodeId> {
@@ -246,17 +292,23 @@ impl Volumes {
     fn change(&mut self, id: VolumeId, change: impl FnOnce(&mut Volume)) {
         let Some(mut new) = self.all.get(&id).cloned() else { return };
         change(&mut new);
+        new.chunks.gaps(&id.chunks()).for_each(|released| new.lost.remove(released));
         if self.all[&id] == new {
             return;
         }
         let old = self.all.remove(&id).expect("it was just found");
         let stays = new.is_open || !new.chunks.is_empty();
         self.by_writer.remove(&(old.writer, id));
+        self.with_losses.remove(&(old.writer.job, old.writer.task, id));
         let (count, bytes) = self.by_job.entry(old.writer.job).or_default();
         (*count, *bytes) = (*count - 1, *bytes - old.bytes());
         for Holder { node, .. } in old.replicas.iter().copied() {
             self.by_replica.remove(&(node, id));
-            if !stays || !new.is_on(node) || new.bytes() < old.bytes() {
+            if !stays
+                || !new.is_on(node)
+                || new.bytes() < old.bytes()
+                || new.is_final != old.is_final
+            {
                 self.news.entry(node).or_default().insert(old.name);
             }
         }

@@ -61,6 +61,8 @@ pub enum Request {
     ReadChunk(TenantId, VolumeName, ChunkId),
     /// From a controller.
     RepairVolume(VolumeRepair),
+    /// From a controller: say which of these chunks do not read back, and fetch none.
+    VerifyVolume(VolumeRepair),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,6 +91,7 @@ impl Request {
                 | Self::Store(_)
                 | Self::ReadChunk(..)
                 | Self::RepairVolume(_)
+                | Self::VerifyVolume(_)
         )
     }
 }

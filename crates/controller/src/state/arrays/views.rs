@@ -73,8 +73,9 @@ impl State {
             return self.own_info(&self.jobs[id], loads);
         }
         let (whole, end) = (self.own_info(array, loads), tasks.end_of(index));
-        let outcome =
-            end.map(|it| &it.outcome).or(array.is_stopped().then_some(&Outcome::Cancelled));
+        let loss = end.and_then(|_| self.loss_of(JobRef { job: whole.id, task: Some(index) }));
+        let outcome = loss.as_ref().or(end.map(|it| &it.outcome));
+        let outcome = outcome.or(array.is_stopped().then_some(&Outcome::Cancelled));
         let (state, exit_status, reason) = match outcome.map(describe) {
             Some((state, status, reason)) => (state, Some(status), reason),
             None => (whole.state, None, None),

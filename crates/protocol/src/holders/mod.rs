@@ -4,9 +4,12 @@
 //! that the cluster is one machine, and no other has ever joined.
 //!
 //! They are on nodes that are not draining, and in different racks, whenever the nodes that are up allow it.
+//! While any node with a working disk stays, one copy is on a node that stays. [`leaving`] says when a node may go.
 //!
 //! One copy stays with the owner and the other goes where the thread would retreat to, so that a
 //! move there, and the move back, need send only what has changed.
+
+mod leaving;
 
 use crate::ending::Obstacle;
 use crate::entry::Holder;
@@ -73,9 +76,11 @@ impl Roster {
     }
 
     fn spread(&self, holders: &[Holder]) -> Spread {
-        let stays = |it: &&Holder| self.is_sound(it) && !self.is_draining(it.node);
         Spread {
-            staying: holders.iter().filter(stays).count(),
+            staying: holders
+                .iter()
+                .filter(|it| self.get(it.node).is_none() || self.counts(it))
+                .count(),
             spans_racks: self.only_rack(holders).is_none(),
         }
     }
@@ -162,15 +167,22 @@ impl Roster {
 
     /// Why a checkpoint cannot be written, if too few machines that are up may have room for it.
     pub fn obstacle(&self, may_have_room: impl Fn(NodeId) -> bool) -> Option<Obstacle> {
-        if self.members.is_empty()
-            || self.are_enough_machines(|it| it.session.is_some() && may_have_room(it.id))
+        let are_enough = |may_hold: &dyn Fn(&Member) -> bool| {
+            let members = self.members.values().filter(|it| !it.forgotten && may_hold(it));
+            self.are_enough_machines(may_hold) && self.one_stays_if_any_can(members)
+        };
+        if self.members.is_empty() || are_enough(&|it| it.session.is_some() && may_have_room(it.id))
         {
             None
-        } else if self.are_enough_machines(|it| it.session.is_none() || may_have_room(it.id)) {
+        } else if are_enough(&|it| it.session.is_none() || may_have_room(it.id)) {
             Some(Obstacle::Temporary)
         } else {
             Some(Obstacle::Permanent)
         }
+    }
+
+    fn one_stays_if_any_can<'a>(&self, mut members: impl Iterator<Item = &'a Member>) -> bool {
+        self.attainable.staying == 0 || members.any(|it| !it.draining)
     }
 
     /// The best holders for a thread owned by `here`, in order of node. `None` if too few are up.
@@ -216,7 +228,14 @@ impl Roster {
             };
             let rank = |member: &Member| {
                 let has_a_copy = current.contains(&as_holder(member));
-                (!member.draining, is_apart(member, &chosen), has_a_copy, mix(lot, member.id))
+                let is_first_here = chosen.is_empty() && member.id == here;
+                (
+                    !member.draining,
+                    is_apart(member, &chosen),
+                    has_a_copy,
+                    is_first_here,
+                    mix(lot, member.id),
+                )
             };
             chosen.push(
                 self.members
@@ -225,40 +244,49 @@ impl Roster {
                     .max_by_key(|member| rank(member))?,
             );
         }
+        if !self.one_stays_if_any_can(chosen.iter().copied()) {
+            return None;
+        }
         let mut holders: Vec<_> = chosen.into_iter().map(as_holder).collect();
         holders.sort();
         Some(holders)
     }
 
     /// If these copies lack one, or could lie better: the node that should make one, and the present holder that
-    /// it should not replace. Nodes that have `failed` at that come last.
+    /// it should not replace. Nodes that have `failed` at that come last, in that order.
     pub fn choose_repair(
         &self,
         key: ThreadKey,
         holders: &[Holder],
-        has_failed: impl Fn(NodeId) -> bool,
+        failed: &[NodeId],
     ) -> Option<(Holder, Option<Holder>)> {
         let are_sound = self.are_sound(holders);
         if are_sound && !self.could_improve(holders) {
             return None;
         }
         let source = holders.iter().find(|it| self.live(it.node).is_some())?.node;
-        let choose = |usable: &dyn Fn(NodeId) -> bool| {
+        let choose = |shunned: &[NodeId]| {
+            let has_it = |node| holders.iter().any(|it| it.node == node && self.is_sound(it));
+            let usable = |node| has_it(node) || !shunned.contains(&node);
             let chosen = self.choose(key, source, holders, None, &[], usable)?;
-            (!are_sound || self.is_improvement(holders, &chosen)).then_some(chosen)
+            let lacking = chosen.iter().filter(|it| !holders.contains(it));
+            let target = *lacking.min_by_key(|it| self.is_draining(it.node))?;
+            let kept = self.keep_beside(target, holders, |it| chosen.contains(it));
+            let is_of_use = !are_sound || self.is_improvement(holders, &chosen);
+            (is_of_use && self.may_replace(holders, target, kept)).then_some((target, kept))
         };
-        let chosen = choose(&|node| !has_failed(node)).or_else(|| choose(&|_| true))?;
-        let target = *chosen.iter().find(|it| !holders.contains(it))?;
-        let machine = |it: &Holder| self.get(it.node).map(|member| &member.spec.machine);
-        let others = holders.iter().copied().filter(|it| machine(it) != machine(&target));
-        let kept = others.max_by_key(|it| {
-            (chosen.contains(it), self.is_sound(it), self.live(it.node).is_some())
-        });
-        Some((target, kept))
+        (0..=failed.len()).find_map(|forgiven| choose(&failed[forgiven..]))
     }
 }
 
-fn as_holder(member: &Member) -> Holder {
+/// Puts the node last among those that have failed at a repair. Says whether it is new there.
+pub fn note_failure(failed: &mut Vec<NodeId>, node: NodeId) -> bool {
+    let is_new = failed.extract_if(.., |it| *it == node).count() == 0;
+    failed.push(node);
+    is_new
+}
+
+pub fn as_holder(member: &Member) -> Holder {
     Holder { node: member.id, disk: member.spec.disk, boot: member.spec.boot }
 }
 
@@ -279,7 +307,7 @@ mod tests {
     use super::*;
     use tidewater_model::{Cpu, JobId, NodeSpec, SessionId, ThreadId};
 
-    fn roster(nodes: &[(&str, bool)]) -> Roster {
+    pub(super) fn roster(nodes: &[(&str, bool)]) -> Roster {
         let mut roster = Roster::new(true);
         roster.update(nodes.iter().zip(0..).map(|(&(machine, up), id)| Member {
             id: NodeId(id),
