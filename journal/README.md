@@ -164,6 +164,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A false exit held up every tenant's quota, and blocked a drain](bugs/false-exit.md)
 - [A few seconds of short sleeps left a pthread's turn at five minutes](bugs/ticks-leave-a-long-turn.md)
 - [A field that was skipped on one side still changed a value](bugs/one-sided-field-changes-a-value.md)
+- [A head that was replaced at a new address left a dead voter](bugs/replaced-head-leaves-a-dead-voter.md)
 - [A job whose large file was lost still showed as a success](bugs/job-with-a-lost-file-shows-success.md)
 - [A mapped file was older than its thread's last line](bugs/mapped-file-is-older-than-its-last-line.md)
 - [A node on another's folder, or under another name, deleted its copies](bugs/wrong-folder-deletes-copies.md)
@@ -299,6 +300,8 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [An MPI wait for ranks that had ended hung, unless it named one](bugs/mpi-waits-for-ended-ranks.md)
 - [An allocation was refused while the move that made room for it was under way](bugs/slow-move-fails-an-allocation.md)
 - [An empty message was received twice](bugs/empty-message-is-received-twice.md)
+- [An etcd member that could not run locked out a healthy one](bugs/learner-that-cannot-run-keeps-its-place.md)
+- [An etcd member went on voting after its folder was deleted](bugs/health-overlooks-a-deleted-etcd-folder.md)
 - [An honest worker was killed for time that its own node had taken from it](bugs/throttled-worker-is-killed.md)
 - [An input came back after the file that replaced it was removed](bugs/replaced-input-comes-back.md)
 - [An input's empty folder did not exist for the job](bugs/empty-input-folder.md)

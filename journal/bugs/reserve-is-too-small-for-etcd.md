@@ -1,17 +1,13 @@
 # On a full disk the reserve can be too small for an etcd member to join again
 
-This bug is open.
-
-**How it showed.** An etcd member was restarted on a disk with 128 MiB free, which is what small jobs leave of the reserve. With a database of 24 MiB it joined again. With one of 81 MiB it ran out of room
-again and again, until room was made. On a disk of 400 MiB, whose reserve is 50 MiB, it fails with any catalog. The other two members carry on, and nothing is lost.
+**How it showed.** An etcd member was restarted on a disk with 128 MiB free, which is what small jobs leave of the reserve. With a database of 24 MiB it joined again. With one of 81 MiB it ran out of room again and again. On a disk of 400 MiB, whose reserve is 50 MiB, it failed with any catalog.
 
 **Found by.** An independent tester.
 
-**Cause.** A member that restarts joins as a new one, and keeps its former data until it votes. So it needs room for a second database and for a log file of 61 MiB. The reserve does not depend on the catalog's size.
+**Cause.** A member that restarts joins as a new one, and kept its former data until it voted. So it needed room for a second database and for log files of 61 MiB.
 
-**Fix.** None has been tried. A reserve that grows with the catalog does not help if the disk filled first. Dropping the former data would always make enough room, but a rebuild may need that data, so that change needs
-care. Until then, make room on the disk, or give the member a file system of its own.
+**Fix.** It deletes its former spare log file. If the disk is still short, and a majority of the members has committed a write without it, it gives up the former data and keeps only the position of its log. That position still counts towards the disks that a rebuild needs, but nothing is rebuilt from it. A reserve that grows with the catalog would not help if the disk filled first.
 
-**Test.** `tests/cases/control/reserve-is-too-small-for-etcd.py`, which is expected to fail.
+**Test.** `tests/cases/control/reserve-is-too-small-for-etcd.py`.
 
-**Cost.** None.
+**Cost.** On a full disk there is no third copy of the catalog while the member joins. Another writer could still take the room in the moment before etcd does.

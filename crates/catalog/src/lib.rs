@@ -43,6 +43,8 @@ pub struct Members {
     pub not_voting: Vec<String>,
     /// The addresses of those that have found their own data damaged, and are not yet replaced.
     pub damaged: BTreeSet<String>,
+    /// The peer URL of each member that etcd itself counts. `None` if none would say.
+    pub enrolled: Option<Vec<String>>,
 }
 
 #[derive(Clone)]

@@ -63,7 +63,7 @@ pub async fn silent_nodes(leader: &Leader, only: Option<NodeId>) -> BTreeSet<Nod
 }
 
 fn catalog_health(members: Option<Members>) -> PartHealth {
-    let Some(Members { count, not_voting, damaged }) = members else {
+    let Some(Members { count, not_voting, damaged, enrolled }) = members else {
         return PartHealth { total: 1, ..PartHealth::default() };
     };
     let mut risks = Vec::from_iter(
@@ -74,6 +74,15 @@ fn catalog_health(members: Option<Members>) -> PartHealth {
             format!("the etcd member at {at} has damaged data, and has yet to replace it")
         }),
     );
+    match enrolled {
+        Some(all) if all.len() > count => risks.push(format!(
+            "etcd counts more than {count} members ({}); give each head the right --member flags, \
+             and restart its etcd",
+            all.join(", ")
+        )),
+        None if risks.is_empty() => risks.push("etcd does not say who its members are".into()),
+        _ => {}
+    }
     if count < 3 {
         risks.push(format!("etcd needs three members to outlive one, and has {count}"));
     }

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 # Needs root.
-# Expected to fail.
 """A controller and its etcd member share a disk, and a job's output fills it up to the reserve. The member is then restarted, and must come to vote again.
 The disk is a small tmpfs, whose reserve is 50 MiB. With the argument `control` room is made first."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *

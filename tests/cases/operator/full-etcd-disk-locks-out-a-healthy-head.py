@@ -7,7 +7,6 @@ three machines are back, with whatever disks"). Instead the full member takes et
 healthy member joins only if it happens to ask between two of those tries. Until then, at times for over 90 s, there is no quorum and all threads stay frozen.
 With CONTROL=1 the disk has room.
 """
-# Expected to fail.
 import signal
 import time
 from pathlib import Path

@@ -5,7 +5,6 @@ the other controllers. `health --wait` returns 0, and one more head is switched 
 `health` exits 0 only if a machine may be lost (O2, O4, F2). But etcd still counts the dead head, as a fourth voter, and nothing shows that.
 So the one loss stops the whole cluster. With CONTROL=1 the replacement has the old address.
 """
-# Expected to fail.
 import time
 
 from operator_rig import CONTROL, finished_job, stop

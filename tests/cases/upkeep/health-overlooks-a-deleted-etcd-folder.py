@@ -4,7 +4,6 @@
 `health` exits 0 only if a machine may be lost (O2), and it does notice a controller's deleted folder. But it counts the member, which now has only
 unlinked files. After the replacement and that member's restart the catalog never comes back. With CONTROL=1 no folder is emptied.
 """
-# Expected to fail.
 import time
 
 from operator_rig import CONTROL, finished_job

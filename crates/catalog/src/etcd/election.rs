@@ -12,7 +12,7 @@
 //! etcd's own leases are not used, because a new etcd leader starts them all afresh: losing the one
 //! machine that leads both etcd and the controllers would cost two timeouts in a row.
 
-use super::api::{Compact, Compare, KeyValue, Op, Range, Ranged, Txn};
+use super::api::{Compact, Compare, KeyValue, ListMembers, Op, Range, Ranged, Txn};
 use super::fence::{BEAT, Fence, LEADER};
 use super::log::Log;
 use super::{Client, DAMAGED};
@@ -54,11 +54,18 @@ impl Election {
     /// A member answers a read that is not local only if it is a voter, is in touch with a quorum,
     /// and has applied all that was committed before the read.
     pub async fn members(&self, patience: Duration) -> Members {
-        let replies = self.client.ask_each(&Range::under(DAMAGED), patience).await;
+        let (marks, list) = (Range::under(DAMAGED), ListMembers { linearizable: true });
+        let (replies, lists) = tokio::join!(
+            self.client.ask_each(&marks, patience),
+            self.client.ask_each(&list, patience)
+        );
+        let longest =
+            lists.into_iter().filter_map(|(_, list)| Some(list?.members)).max_by_key(Vec::len);
         let silent = replies.iter().filter(|(_, reply)| reply.is_none());
         let marks = replies.iter().flat_map(|(_, reply)| reply).flat_map(|reply| &reply.pairs);
         Members {
             count: replies.len(),
+            enrolled: longest.map(|all| all.into_iter().flat_map(|it| it.peer_urls).collect()),
             not_voting: silent.map(|(address, _)| address.to_string()).collect(),
             damaged: marks.map(|mark| String::from_utf8_lossy(&mark.value).into()).collect(),
         }

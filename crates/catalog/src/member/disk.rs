@@ -6,6 +6,7 @@
 //! data/unsound there once the database has been found damaged, so that nothing is rebuilt from it
 //! joining      there while the member may not resume: until it, or its successor, votes with others
 //! replaced/    the best of its former data, kept until then
+//! replaced/ended-at  where its log ended, if the rest was given up for want of room
 //! damaged/     data that etcd could not start from, kept for an operator
 //! probe/       for a moment, an empty etcd's data
 //! voting       the supervisor's pid, once its member has caught up and votes
@@ -16,12 +17,15 @@ use super::admission::{Holding, Position};
 use super::wal;
 use anyhow::Context;
 use parking_lot::Mutex;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::{fs, io, io::Write, sync::Arc};
 
 const ALONE: &str = "alone";
 const UNSOUND: &str = "unsound";
+const ENDED_AT: &str = "ended-at";
+/// etcd allocates a file for its log, and the next one ahead of time.
+const NEW_LOG_BYTES: u64 = 2 * 64_000_000;
 
 /// The lock keeps a report from missing a log that is being moved.
 #[derive(Clone)]
@@ -30,12 +34,44 @@ pub(super) struct Disk(PathBuf, Arc<Mutex<()>>);
 impl Disk {
     /// The folder is this process's alone for as long as it keeps the file.
     pub fn open(dir: &Path) -> anyhow::Result<(Self, fs::File)> {
-        // One that exists keeps its mode, since others may use it. etcd closes its own files.
-        (fs::DirBuilder::new().recursive(true).mode(0o700).create(dir))
-            .with_context(|| format!("cannot make {}", dir.display()))?;
+        let disk = Self(dir.into(), Arc::default());
+        disk.make_folder()?;
         let lock = fs::File::open(dir)?;
         lock.try_lock().with_context(|| format!("another member is using {}", dir.display()))?;
-        Ok((Self(dir.into(), Arc::default()), lock))
+        Ok((disk, lock))
+    }
+
+    /// One that exists keeps its mode, since others may use it. etcd closes its own files.
+    pub fn make_folder(&self) -> anyhow::Result<()> {
+        (fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.0))
+            .with_context(|| format!("cannot make {}", self.0.display()))
+    }
+
+    /// The device and inode of the log's folder, if there are a log and a database.
+    pub fn data_identity(&self) -> Option<(u64, u64)> {
+        let member = self.data_dir().join("member");
+        let (log, _) =
+            (fs::metadata(member.join("wal")).ok()?, fs::metadata(member.join("snap/db")).ok()?);
+        files_of_log(&self.data_dir(), "wal").next().map(|_| (log.dev(), log.ino()))
+    }
+
+    /// Frees what etcd needs to join, if the disk is short of it. The former data goes only if a majority holds it
+    /// `without_us`. Its position stays, so that this still counts as a disk that was not lost.
+    pub fn make_room(&self, without_us: bool) -> io::Result<()> {
+        let (_moving, former) = (self.1.lock(), self.0.join("replaced"));
+        files_of_log(&former, "tmp").try_for_each(fs::remove_file)?;
+        let Ok(database) = fs::metadata(former.join("member/snap/db")) else { return Ok(()) };
+        let disk = rustix::fs::statvfs(&self.0)?;
+        let is_short = disk.f_bavail.saturating_mul(disk.f_frsize) < database.len() + NEW_LOG_BYTES;
+        if is_short
+            && without_us
+            && let Some(last) = position(&former)?
+        {
+            fs::File::create(former.join(UNSOUND))?.sync_all()?;
+            self.write_position(&former, ENDED_AT, last)?;
+            fs::remove_dir_all(former.join("member"))?;
+        }
+        Ok(())
     }
 
     pub fn data_dir(&self) -> PathBuf {
@@ -80,12 +116,16 @@ impl Disk {
     pub fn begin_rebuilding(&self) -> io::Result<()> {
         self.keep_the_better_log(&self.0.join("replaced"), &self.data_dir())?;
         let last = position(&self.data_dir())?.ok_or(io::ErrorKind::NotFound)?;
-        let draft = self.0.join("alone.new");
+        self.write_position(&self.data_dir(), ALONE, last)
+    }
+
+    fn write_position(&self, folder: &Path, name: &str, last: Position) -> io::Result<()> {
+        let draft = self.0.join("position.new");
         let mut file = fs::File::create(&draft)?;
         file.write_all(&postcard::to_stdvec(&last).map_err(io::Error::other)?)?;
         file.sync_all()?;
-        fs::rename(draft, self.data_dir().join(ALONE))?;
-        fs::File::open(self.data_dir())?.sync_all()
+        fs::rename(draft, folder.join(name))?;
+        fs::File::open(folder)?.sync_all()
     }
 
     pub fn is_alone(&self) -> io::Result<bool> {
@@ -166,11 +206,21 @@ pub fn is_voting(dir: &Path, supervisor_pid: u32) -> bool {
 /// How much of a log counts. A member that is alone elects itself, in terms that nobody else knows.
 /// If an image of it came back after the others had gone on, those could outrank confirmed writes.
 fn position(data_dir: &Path) -> io::Result<Option<Position>> {
+    if let Ok(noted) = fs::read(data_dir.join(ENDED_AT)) {
+        return Ok(postcard::from_bytes(&noted).ok());
+    }
     let last = wal::last_position(data_dir)?;
     match fs::read(data_dir.join(ALONE)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(last),
         before => Ok(last.min(postcard::from_bytes(&before?).ok())),
     }
+}
+
+fn files_of_log(data_dir: &Path, extension: &'static str) -> impl Iterator<Item = PathBuf> + use<> {
+    let files = fs::read_dir(data_dir.join("member/wal")).into_iter().flatten().flatten();
+    files
+        .map(|file| file.path())
+        .filter(move |path| path.extension().is_some_and(|it| it == extension))
 }
 
 fn unless_absent(outcome: io::Result<()>) -> io::Result<()> {

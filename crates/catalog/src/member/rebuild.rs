@@ -90,6 +90,7 @@ impl Supervisor {
         };
         let outcome = tokio::select! {
             outcome = rebuild => outcome,
+            failure = self.until_data_vanishes() => Err(failure),
             never = self.keep_room(&etcd) => match never {},
             status = child.wait() => {
                 let status = status?;

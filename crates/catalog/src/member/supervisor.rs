@@ -24,6 +24,8 @@ pub(super) const POLL: Duration = Duration::from_millis(100);
 const QUORUM_DEADLINE: Duration = Duration::from_millis(400);
 pub(super) const REQUEST_DEADLINE: Duration = Duration::from_secs(3);
 const AFTER_FAILURE: Duration = Duration::from_millis(500);
+/// A learner that cannot run leaves etcd's one place for a learner free for this long.
+const AFTER_WITHDRAWAL: Duration = Duration::from_secs(2);
 const SERVES_WITHIN: Duration = Duration::from_millis(600);
 const FREE_WITHIN: Duration = Duration::from_secs(10);
 pub(super) const WATCH_EVERY: Duration = Duration::from_secs(1);
@@ -173,6 +175,7 @@ impl Supervisor {
 
     /// Returns when etcd has ended, or could not be started.
     async fn run(&self, admission: Admission) -> Result<()> {
+        self.disk.make_folder()?;
         let with_rebuilder;
         let others = match admission {
             Admission::Rebuild => {
@@ -196,6 +199,23 @@ impl Supervisor {
             _ => (Cluster::New, None),
         };
         self.running.store(true, SeqCst);
+        let outcome = self.run_etcd(cluster, admission, others, learner).await;
+        if let (Some(id), Admission::Join { .. }) = (learner, admission) {
+            self.running.store(false, SeqCst);
+            if let Ok(Some(())) = timeout(WATCH_EVERY, withdraw(others, id)).await {
+                sleep(AFTER_WITHDRAWAL).await;
+            }
+        }
+        outcome
+    }
+
+    async fn run_etcd(
+        &self,
+        cluster: Cluster,
+        admission: Admission,
+        others: &Client,
+        learner: Option<u64>,
+    ) -> Result<()> {
         let mut child = process::start(&self.args, &self.disk, cluster.clone())?;
         let mut outcome = self.tend(&mut child, admission, others, learner, true).await;
         if outcome.is_ok() {
@@ -243,6 +263,7 @@ impl Supervisor {
         tokio::select! {
             failure = come_to_vote => failure,
             failure = self.watch_for_a_dead_end(others) => failure,
+            failure = self.until_data_vanishes() => Err(failure),
             status = child.wait() => {
                 let status = status?;
                 // It was not killed, so its data may be corrupt, or a former member's.
@@ -251,6 +272,23 @@ impl Supervisor {
                 }
                 anyhow::bail!("etcd ended ({status})")
             }
+        }
+    }
+
+    /// etcd would go on voting with files that have been deleted, and that no restart would find.
+    pub async fn until_data_vanishes(&self) -> anyhow::Error {
+        let mut first = None;
+        loop {
+            let disk = self.disk.clone();
+            if let Ok(now) = tokio::task::spawn_blocking(move || disk.data_identity()).await {
+                first = first.or(now);
+                if now != first {
+                    return anyhow::anyhow!(
+                        "stopping etcd: its files have been deleted or replaced"
+                    );
+                }
+            }
+            sleep(POLL).await;
         }
     }
 
@@ -310,12 +348,22 @@ impl Supervisor {
         // may we give it up, and we must before the removal: a former self would block a cold start.
         write(others).await;
         self.disk.begin_joining().context("cannot put the former data aside")?;
-        for former in members(others).await.iter().filter(|member| member.peer_urls.contains(&url))
-        {
+        let (former, rest): (Vec<_>, Vec<_>) =
+            members(others).await.into_iter().partition(|it| it.peer_urls.contains(&url));
+        // If the rest leave no place for this member, it replaces one that had another address.
+        let is_replaced = |member: &&Member| {
+            rest.len() >= self.args.members.len()
+                && !self.args.members.iter().any(|it| member.peer_urls.contains(&it.peer_url()))
+        };
+        for former in former.iter().chain(rest.iter().filter(is_replaced)) {
             others.call_once(&RemoveMember { id: former.id }).await?;
         }
         let request = AddMember { peer_urls: vec![url], is_learner: true };
         let added = others.call_once(&request).await?;
+        let voters = added.members.iter().filter(|member| !member.is_learner).count();
+        if let Err(error) = self.disk.make_room(voters > self.args.members.len() / 2) {
+            tracing::warn!("cannot make room for etcd: {error}");
+        }
         let peer_urls = added.members.into_iter().flat_map(|member| member.peer_urls);
         Ok((peer_urls.collect(), added.member.id))
     }
@@ -359,6 +407,12 @@ impl Supervisor {
             sleep(POLL).await;
         }
     }
+}
+
+/// Gives up a learner's place, for which the other member that joins a rebuilt cluster may be waiting.
+async fn withdraw(others: &Client, id: u64) -> Option<()> {
+    members(others).await.iter().find(|member| member.id == id && member.is_learner)?;
+    others.call_once(&RemoveMember { id }).await.ok()
 }
 
 pub(super) async fn write(etcd: &Client) {
