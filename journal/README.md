@@ -168,6 +168,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A job whose large file was lost still showed as a success](bugs/job-with-a-lost-file-shows-success.md)
 - [A mapped file was older than its thread's last line](bugs/mapped-file-is-older-than-its-last-line.md)
 - [A node on another's folder, or under another name, deleted its copies](bugs/wrong-folder-deletes-copies.md)
+- [A request that its client had given up undid a later one](bugs/late-request-undoes-a-later-one.md)
 - [A restart during an upgrade spoilt the way back](bugs/early-restart-spoils-the-way-back.md)
 - [A restore, or an old catalog, destroyed both copies of large files](bugs/restore-loses-large-files.md)
 - [A restore lost the files of an array's finished tasks](bugs/restore-loses-an-arrays-finished-tasks.md)

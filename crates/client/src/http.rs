@@ -12,7 +12,7 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
-use tidewater_model::api::{CONTROLLER_NAME, Problem};
+use tidewater_model::api::{ATTEMPT_HEADER, CONTROLLER_NAME, Problem};
 use ureq::{
     Agent, AsSendBody, Body,
     http::{Method, Request, Response, StatusCode, Uri, header},
@@ -41,10 +41,13 @@ pub struct Client {
     patience: Duration,
 }
 
+#[derive(Clone)]
 pub(crate) struct Controller {
     url: String,
     authorization: String,
     agent: Agent,
+    /// A random number for the request, and how often it has been tried.
+    attempt: (u64, u32),
 }
 
 /// Why one attempt failed.
@@ -107,11 +110,14 @@ impl Client {
         let began = Instant::now();
         let (mut failing_since, mut timed_out) = (None, false);
         let mut backoff = FIRST_BACKOFF;
+        let (request, mut tries) = (rand::random(), 0);
         loop {
             let first = self.leader.load(Ordering::Relaxed);
             let mut attempts = Vec::new();
             for index in (0..self.controllers.len()).map(|n| (first + n) % self.controllers.len()) {
-                let controller = &self.controllers[index];
+                let controller =
+                    &Controller { attempt: (request, tries), ..self.controllers[index].clone() };
+                tries += 1;
                 let outcome = attempt(controller);
                 timed_out |= matches!(outcome, Err(Failure::Timeout(_)));
                 let outcome = match outcome {
@@ -188,6 +194,7 @@ impl Controller {
             .timeout_per_write(Some(LONG_SILENCE));
         Ok(Self {
             url: url.into(),
+            attempt: (0, 0),
             authorization: format!("Bearer {}", config.token.trim()),
             agent: Agent::with_parts(settings.build(), DefaultConnector::new(), ConnectTo(uri)),
         })
@@ -200,7 +207,10 @@ impl Controller {
         json: &[u8],
         silence: Duration,
     ) -> Result<Response<Body>, Failure> {
-        let request = Request::builder().method(method);
+        let (mut request, (id, tries)) = (Request::builder().method(&method), self.attempt);
+        if !method.is_safe() {
+            request = request.header(ATTEMPT_HEADER, format!("{id}.{tries}"));
+        }
         match json {
             [] => self.run(request, path, (), silence),
             _ => {

@@ -30,6 +30,7 @@ const TICK: Duration = Duration::from_millis(20);
 const SWEEP_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Leader {
+    pub began_at: std::time::Instant,
     pub store: Arc<Store>,
     pub lineage: Arc<Lineage>,
     pub leases: Arc<LeaseTable>,
@@ -65,6 +66,7 @@ impl Leader {
         let (outputs, sources, effort, lacks_room, unsaved, plan_due, planning) =
             Default::default();
         Self {
+            began_at: std::time::Instant::now(),
             store,
             lineage,
             leases,

@@ -5,7 +5,6 @@ The operator then drains the node, and `drain` returns. The stalled connection r
 Any request may be repeated (F5), and a drained node stays empty until `undrain` (M3). Here the copy of a command that had
 returned before the drain began puts threads back on the node. CONTROL=1 loses the stalled bytes instead.
 """
-# Expected to fail.
 import itertools
 import os
 import threading

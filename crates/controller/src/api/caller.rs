@@ -1,7 +1,9 @@
 //! Who is asking, and what the request holds of its tenant's [limits](super::limits).
 
+use super::attempts::Attempt;
 use super::connections::Connection;
 use super::limits::TenantLimits;
+use super::server::SentAfter;
 use crate::clock;
 use crate::controller::Controller;
 use crate::error::{Error, Result};
@@ -147,6 +149,12 @@ impl FromRequestParts<Arc<Controller>> for Caller {
             })?,
         };
         connection.inspect(|it| it.identify(scope));
+        if let Some(attempt) = request.extensions.get::<Attempt>() {
+            if request.extensions.get().is_some_and(|SentAfter(at)| *at < leader.began_at) {
+                return Err(Error::Unavailable("the leader has changed; ask again".into()));
+            }
+            attempt.admit(scope.tenant());
+        }
         let slot: Slot = request.extensions.remove().expect("`hold_slot` wraps every route");
         if let Some(limits) = &limits {
             let path = request.uri.path();

@@ -4,6 +4,7 @@
 //! every answer comes through [`Caller::decide`], so none shows what is not durable, and its cost is
 //! charged to whoever asked.
 
+mod attempts;
 mod blobs;
 mod caller;
 mod connections;
@@ -80,6 +81,10 @@ fn router(controller: Arc<Controller>) -> Router {
         .layer(DefaultBodyLimit::max(MOST_JSON_BYTES))
         .layer(middleware::map_response(as_problem))
         .layer(middleware::from_fn(caller::hold_slot))
+        .layer(middleware::from_fn_with_state(
+            attempts::Attempts::default(),
+            attempts::end_if_superseded,
+        ))
         .with_state(controller)
 }
 

@@ -10,11 +10,12 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use rustix::net::sockopt::set_tcp_user_timeout;
 use rustix::process::{Resource, getrlimit};
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -23,9 +24,13 @@ use tokio_rustls::rustls::ServerConfig;
 /// Connections that have shown a token. Strangers may have half as many.
 const MOST_CONNECTIONS: u64 = 4096;
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
-const IDLE_PATIENCE: Duration = Duration::from_secs(60);
+pub(super) const IDLE_PATIENCE: Duration = Duration::from_secs(60);
 /// For each connection, each way. It also bounds a request's headers.
 const BUFFER_BYTES: usize = 64 << 10;
+
+/// When a request's connection was opened, or brought the one before.
+#[derive(Clone, Copy)]
+pub(super) struct SentAfter(pub Instant);
 
 /// Serves clients until the pool is dropped.
 pub fn start(
@@ -61,7 +66,10 @@ async fn serve(controller: Arc<Controller>, listener: TcpListener, tls: ServerCo
         _ = set_tcp_user_timeout(&socket, super::LONGEST_SILENCE.as_millis() as u32);
         let connection = Arc::new(connections.accept(from.ip()));
         let (router, known_as) = (TowerToHyperService::new(router.clone()), connection.clone());
+        let last_request_at = Mutex::new(Instant::now());
         let service = service_fn(move |mut request: hyper::Request<_>| {
+            let previous = std::mem::replace(&mut *last_request_at.lock(), Instant::now());
+            request.extensions_mut().insert(SentAfter(previous));
             request.extensions_mut().insert(known_as.clone());
             router.call(request)
         });

@@ -40,6 +40,8 @@ pub const STATUS_CANCELLED: u8 = 130;
 
 /// The DNS name in every controller's certificate, whatever its host is called.
 pub const CONTROLLER_NAME: &str = "controller.tidewater";
+/// `REQUEST.N`: a random number of 64 bits for the request, and how often it has been tried before.
+pub const ATTEMPT_HEADER: &str = "tidewater-attempt";
 
 /// The tenant that the administrator's jobs belong to unless they name another.
 pub const DEFAULT_TENANT: &str = "default";
