@@ -332,6 +332,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Mail that passed the quota hung its job in silence](bugs/mail-past-quota.md)
 - [No room was made on the only node that could hold a growing thread](bugs/no-room-is-made-on-a-larger-node.md)
 - [Nodes that died during moves failed a job, as if its worker had crashed](bugs/broken-moves-fail-a-job.md)
+- [Nodes that were all stopped at once saved nothing](bugs/whole-fleet-stops-and-saves-nothing.md)
 - [On a full disk the reserve can be too small for an etcd member to join again](bugs/reserve-is-too-small-for-etcd.md)
 - [On a node without userfaultfd, a job computed from a damaged input and succeeded](bugs/input-rots-without-userfaultfd.md)
 - [Once etcd had reached its quota, the cluster was down for good](bugs/etcd-quota.md)

@@ -68,7 +68,7 @@ impl Call {
             (
                 Request::Join(_, Affiliation { seen: Some(seen), .. })
                 | Request::Leave(seen, _)
-                | Request::Drain(seen, _)
+                | Request::Drain(seen, ..)
                 | Request::RemoteInputs(seen, _)
                 | Request::StoreError(seen, ..),
                 Ok(leader),
@@ -109,8 +109,8 @@ impl Call {
             (Request::Leave(_, seat), Ok(leader)) => {
                 self.decide(leader, |state| state.leave(&sender, seat))
             }
-            (Request::Drain(_, seat), Ok(leader)) => {
-                self.decide(leader, |state| state.drain_before_stop(&sender, seat))
+            (Request::Drain(_, seat, has_saved), Ok(leader)) => {
+                self.decide(leader, |state| state.drain_before_stop(&sender, seat, has_saved))
             }
             (Request::RemoteInputs(_, job), Ok(leader)) => self
                 .decide(leader, |state| state.remote_inputs(&sender, job).unwrap_or_else(refusal)),

@@ -26,6 +26,8 @@ const COPIES_STAY: &str = "its copies of checkpoints and files have yet to be ma
 pub(super) struct Drain {
     /// The node has been told to stop.
     pub is_stopping: bool,
+    /// It has nowhere to drain to, and has taken the last checkpoints that it can.
+    has_saved: bool,
     /// No operator has asked for it, so it ends when the node restarts.
     pub is_its_own: bool,
     /// The jobs that were last found to be [shut out](super::shut_out).
@@ -51,19 +53,22 @@ impl State {
     }
 
     /// For a node that has been told to stop, which asks again until it may.
-    pub fn drain_before_stop(&mut self, sender: &str, seat: Seat) -> Reply {
+    pub fn drain_before_stop(&mut self, sender: &str, seat: Seat, has_saved: bool) -> Reply {
         if !self.is_named(seat.node, sender) || !self.directory.is_live(seat) {
             return Reply::Expired;
         }
         let node = self.nodes.get_mut(&seat.node).expect("a session belongs to a member");
-        node.drain.is_stopping = true;
+        (node.drain.is_stopping, node.drain.has_saved) = (true, has_saved);
         if !node.member.draining {
             tracing::info!("{sender} has been told to stop, and is draining");
             self.record_drain(seat.node, true, true);
         }
         let node = &self.nodes[&seat.node];
         Reply::Drain(if !self.nodes.values().any(Node::is_usable) {
-            DrainProgress::Impossible
+            let is_saving = |it: &Node| {
+                it.member.session.is_some() && it.drain.is_stopping && !it.drain.has_saved
+            };
+            DrainProgress::Impossible { have_all_saved: !self.nodes.values().any(is_saving) }
         } else if self.living_on(node) > 0 || self.has_copies_to_move(seat.node) {
             DrainProgress::UnderWay
         } else {

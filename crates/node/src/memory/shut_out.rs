@@ -31,7 +31,7 @@ pub struct ShutOut {
 
 /// Which cut must be committed before a rank is given up, if its job recovers as a whole.
 #[derive(Clone, Copy)]
-enum Cut {
+pub enum Cut {
     OfFreshCheckpoint,
     /// Only a later one than this is sure to be as new for the other ranks.
     After(u64),
@@ -93,11 +93,24 @@ impl Session {
 
     /// Gives the thread up if it has a checkpoint that is no older than `most_age`, and otherwise asks for one.
     fn suspend(&mut self, key: ThreadKey, most_age: Duration, cut: Cut, why: &str) {
-        let Some(thread) = self.threads.get_mut(&key) else { return };
+        if self.ensure_checkpoint(key, most_age, cut) == Some(true) {
+            tracing::warn!("thread {key} is suspended: {why}");
+            self.abandon(key);
+        }
+    }
+
+    /// Whether the thread has so new a checkpoint. If not, asks for one. `None` if it does not run here.
+    pub fn ensure_checkpoint(
+        &mut self,
+        key: ThreadKey,
+        most_age: Duration,
+        cut: Cut,
+    ) -> Option<bool> {
+        let thread = self.threads.get_mut(&key)?;
         // It may be offered again and again, and so never be settled.
         let is_here = matches!(thread.custody.phase(), Phase::Settled | Phase::Leaving { .. });
         if !is_here || !thread.copy.started || thread.entry().exited || thread.entry().must_stop {
-            return;
+            return None;
         }
         let is_fresh = thread.copy.saving.age().is_some_and(|age| age <= most_age);
         let job = thread.entry().member.as_ref().map(|it| it.job).filter(|it| it.mode.rolls_back());
@@ -108,12 +121,10 @@ impl Session {
             }
             _ => (is_fresh && thread.is_checkpoint_committed(), is_fresh),
         };
-        if is_saved {
-            tracing::warn!("thread {key} is suspended: {why}");
-            self.abandon(key);
-        } else if !is_asked_for && !thread.copy.saving.is_captured() {
+        if !is_saved && !is_asked_for && !thread.copy.saving.is_captured() {
             thread.copy.saving.want(true);
             self.stir(key);
         }
+        Some(is_saved)
     }
 }
