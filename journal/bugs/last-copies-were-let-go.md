@@ -10,6 +10,6 @@
 
 The first form of the rule made `health --wait` wait for ever once one of two nodes was drained. Now a readable copy will do as the second, but only if the cluster has no second machine that stays, up or down.
 
-**Test.** In `tests/cases/operator`: `drain-overlooks-an-arriving-copy.py`, `drain-returns-with-the-only-copies.py`, `health-overlooks-a-read-only-disk.py` and `forget-counts-a-holder-that-is-down.py`. In `tests/cases/files`: `drain-returns-with-files-left.py`, `new-files-land-only-on-drained-nodes.py`, `health-trusts-a-dead-disk.py` and `forget-trusts-a-rotten-volume.py`. Three older tests expected `forget` to take one of two holders that were both down, and now expect a refusal.
+**Test.** In `tests/cases/operator`: `drain-overlooks-an-arriving-copy.py`, `drain-returns-with-the-only-copies.py`, `health-overlooks-a-read-only-disk.py` and `forget-counts-a-holder-that-is-down.py`. In `tests/cases/files`: `drain-returns-with-files-left.py`, `new-files-land-only-on-drained-nodes.py`, `health-trusts-a-dead-disk.py` and `forget-trusts-a-rotten-volume.py`. `crates/sim/tests/leaving.rs` runs the rule under overlapping drains, repairs and faults. Three older tests expected `forget` to take one of two holders that were both down, and now expect a refusal.
 
 **Cost.** `forget` needs `--force` more often, and can take several tries while large volumes are read. A write fails with `ENOSPC` if only drained nodes have room.
