@@ -7,7 +7,13 @@ is unpacked on another node. Removing the job must then free the disks. If the s
 import shutil
 import subprocess
 
-from operator_rig import fetch_fault, finished_job, nodes_with_volumes, stop, wait_until_up
+from operator_rig import (
+    fetch_fault,
+    finished_job,
+    nodes_with_volumes,
+    stop,
+    wait_until_up,
+)
 from rig import SCRATCH, Cluster, until, verdict
 
 MIB, ARCHIVE = 64, SCRATCH / "catalog.tgz"
