@@ -118,6 +118,7 @@ impl Controller {
         };
         let why = leader.run(term, &self.settings, deciders, give_way).await;
         *self.leader.write() = None;
+        self.limits.hang_up();
         if gave_way {
             tracing::warn!("{why}");
             // The next to win may be cut off too, and must give way before this one stands again.

@@ -5,7 +5,7 @@
 
 use crate::chute::Chute;
 use crate::clean_spans::CleanSpans;
-use crate::kernel::{futex_wake, lease_clock};
+use crate::kernel::futex_wake;
 use crate::thread_times::ThreadTimes;
 use rustix::fs::{MemfdFlags, SealFlags};
 use rustix::mm::{MapFlags, ProtFlags};
@@ -85,9 +85,9 @@ impl Fields {
         self.clock_origin_ns.store(origin.as_nanos() as u64, Relaxed);
     }
 
-    /// The node's time, in nanoseconds since the Unix epoch.
-    pub fn unix_ns(&self) -> u64 {
-        self.clock_origin_ns.load(Relaxed).saturating_add(lease_clock().as_nanos() as u64)
+    /// The node's time when the lease clock read zero, in nanoseconds since the Unix epoch.
+    pub fn clock_origin_ns(&self) -> u64 {
+        self.clock_origin_ns.load(Relaxed)
     }
 
     pub fn set_rate(&self, cpus: f64) {

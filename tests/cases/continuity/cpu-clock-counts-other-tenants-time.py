@@ -3,7 +3,6 @@
 It shows three times as much, since the others' turns count too.
 
 CONTROL=1 runs one tenant alone."""
-# Expected to fail.
 # Needs root.
 # Runs alone.
 import os

@@ -3,7 +3,6 @@
 "A crash repeats less than 10 s of a sleep" (docs/PROGRAMS.md, N17). All 18 s are slept again.
 
 CONTROL=1 has the other process wait for the sleeper's end instead."""
-# Expected to fail.
 import os
 import signal
 import time

@@ -3,7 +3,6 @@
 Its clock "never goes back or stands still" (docs/PROGRAMS.md), so it should wake on time (N17, M1). Each move starts the sleep again.
 
 CONTROL=1 leaves the clocks alone."""
-# Expected to fail.
 import os
 import time
 

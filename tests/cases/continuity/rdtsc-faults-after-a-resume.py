@@ -3,7 +3,6 @@
 It should see only that time has passed (M8, N18). It dies of a segmentation fault at the `rdtsc`.
 
 CONTROL=1 has the library read the clock instead."""
-# Expected to fail.
 import os
 import subprocess
 import time

@@ -4,7 +4,6 @@
 An array exits with 0 if all its tasks succeeded (Q9), and a cancelled job publishes nothing. This one has published everything,
 gives 130, and fails the job that waits for it. CONTROL=1 leaves out the cancel.
 """
-# Expected to fail.
 import os
 
 from rig import SCRATCH, Cluster, build, cannot_tell, until, verdict

@@ -4,7 +4,6 @@
 `--after` fails a job only if the other did not succeed (Q3). The submission may be refused, since that job is gone, or be run.
 Instead it is accepted, and fails with a false reason. CONTROL=1 removes the first job after `run` has returned.
 """
-# Expected to fail.
 import os
 import socket
 from concurrent.futures import ThreadPoolExecutor

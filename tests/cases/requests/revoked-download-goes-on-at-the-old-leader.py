@@ -4,7 +4,6 @@
 `tenant revoke` also ends the requests that are under way (I2). But only the new leader hangs up, and the old one goes on
 reading the file for the revoked token, to its end. CONTROL=1 leaves out the pause.
 """
-# Expected to fail.
 import contextlib
 import http.client
 import os

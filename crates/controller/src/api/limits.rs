@@ -73,6 +73,11 @@ impl TenantLimits {
 }
 
 impl Limits {
+    /// Ends every tenant's requests. A controller that no longer leads would hear of no revocation.
+    pub fn hang_up(&self) {
+        self.tenants.lock().values().for_each(|tenant| tenant.hang_up());
+    }
+
     pub fn of(&self, tenant: TenantId) -> Arc<TenantLimits> {
         let new = || TenantLimits {
             short_requests: Arc::new(Semaphore::new(MOST_REQUESTS)),

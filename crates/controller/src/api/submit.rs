@@ -84,7 +84,13 @@ pub async fn submit(caller: Caller, Json(submit): Json<Submit>) -> Result<Json<J
     loop {
         let has_waited = Instant::now() >= deadline;
         let admitted = caller.decide(|state| {
-            if caller.scope != Scope::Admin && state.submitted(tenant, &admission.key).is_none() {
+            let is_new = state.submitted(tenant, &admission.key).is_none();
+            if is_new {
+                // One may have been removed meanwhile, and with it the record of how it ended.
+                let ids = Vec::from_iter(admission.after.iter().map(JobId::to_string));
+                find_all(state, caller.scope, &ids)?;
+            }
+            if caller.scope != Scope::Admin && is_new {
                 state.check_records(
                     tenant,
                     1,

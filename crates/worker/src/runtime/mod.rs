@@ -9,6 +9,7 @@
 
 mod control;
 mod courier;
+mod cpu_clock;
 mod direct;
 mod export;
 mod inline;

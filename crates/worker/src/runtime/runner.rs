@@ -6,6 +6,7 @@
 
 use super::World;
 use super::courier::Courier;
+use super::cpu_clock::CpuClock;
 use super::pacer::TICK;
 use super::porter::{PORTER, Porter};
 use super::slot::{Seat, Slot};
@@ -43,6 +44,7 @@ pub struct Runner {
     /// When its writes so far will have been paid for.
     writes_paid_at: Duration,
     links_polled_at: Duration,
+    cpu_clock: CpuClock,
     links_flushed_at: Duration,
     porter: Option<Porter>,
 }
@@ -82,6 +84,7 @@ impl Runner {
             was_rest_long: false,
             writes_paid_at,
             links_polled_at: Duration::ZERO,
+            cpu_clock: CpuClock::default(),
             links_flushed_at: Duration::ZERO,
             porter,
         })
@@ -266,7 +269,7 @@ impl Runner {
                 let before = mem::replace(&mut now, lease_clock());
                 now - before
             };
-            thread.add_cpu_time(time);
+            thread.add_cpu_time(self.cpu_clock.part_of(time));
             // Any more than a tick was time for which the kernel had taken the core away.
             thread.io.add_cpu_time(time.min(TICK));
             if !(thread.is_alive() && self.courier.fx.is_empty()) {

@@ -3,13 +3,15 @@
 use super::{Next, Outcome, Stop, Thread};
 use crate::cpu::{Fault, Reg, cpuid};
 use crate::program::STACK_GAP_BYTES;
-use crate::space::{Access, Window};
+use crate::space::{Access, BadAddress, Window};
 use std::ops::Range;
 use tidewater_model::units::Size;
 use tidewater_model::{EXTENT_SPACE, Exit, INLINE_SPACE, PAGE_BYTES};
 use tidewater_protocol::thread_io::Effects;
 
 const CPUID: [u8; 2] = [0x0f, 0xa2];
+/// Of the instructions that the worker answers, `rdtscp` is the longest.
+const LONGEST_ANSWERED_BYTES: u64 = 3;
 pub(super) const RED_ZONE_BYTES: u64 = 128;
 const LEAST_GROWTH_BYTES: u64 = 32 << 10;
 const MOST_GROWTH_BYTES: u64 = 2 << 20;
@@ -32,7 +34,7 @@ impl Thread {
             return Next::Resume;
         }
         if (signal, code) == (libc::SIGSEGV, libc::SI_KERNEL)
-            && let Some(next) = self.on_counter_fault()
+            && let Some(next) = self.await_instruction().or_else(|| self.on_counter_fault())
         {
             return next;
         }
@@ -81,6 +83,13 @@ impl Thread {
     fn overflow(&self) -> String {
         let room = Size(self.stack_room_bytes());
         format!("stack overflow (it has room for {room}; `-Wl,-z,stack-size=BYTES` gives more)")
+    }
+
+    /// The node puts pages in place before it says so. So code can fault in one that may not be read yet.
+    fn await_instruction(&self) -> Option<Next> {
+        let start = self.state.registers[Reg::Rip];
+        let is_missing = |&at: &u64| matches!(self.space.bytes(at, 1), Err(BadAddress::Missing(_)));
+        (start..start.saturating_add(LONGEST_ANSWERED_BYTES)).find(is_missing).map(Next::AwaitPage)
     }
 
     fn answer_cpuid(&mut self) -> bool {

@@ -311,6 +311,7 @@ impl Thread {
 
     /// Returns the capture, and the rest of its record.
     pub fn capture(&mut self, purpose: Purpose, now: Duration) -> (Capture, Writer) {
+        self.keep_time();
         let (log_end, charge_bytes) = (self.io.capture(purpose, now), self.charge_bytes());
         let mut rest = if purpose == Purpose::Luggage {
             let Luggage { packing, bodies } = self.io.pack();

@@ -11,6 +11,7 @@
 use super::fibres::Awaited;
 use super::{Process, TICKS_PER_SECOND, fail};
 use crate::cpu::Reg;
+use crate::kernel::lease_clock;
 use crate::thread::{Next, Outcome, Standing, State, Stop, Thread, ready};
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;
@@ -25,17 +26,20 @@ const NOTED_SLEEP_NS: u64 = 10 * SECOND_NS;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Clocks {
-    /// The latest time that the thread has read, or begun or ended a sleep at. It is past.
+    /// The latest time that the thread has read, been captured at, or begun or ended a sleep at. It is past.
     known_ns: u64,
-    /// How far the thread's clock is ahead of this node's.
+    /// What its clock showed when this machine's steady one read zero. The node's own may be set back.
     #[serde(skip)]
-    lead_ns: Cell<u64>,
+    origin_ns: Cell<u64>,
     /// When the sleep in hand ends.
     wake_at_ns: Option<u64>,
     /// The sleep that it has asked for since the clock was last noted. A replay counts the same.
     unnoted_ns: u64,
     /// The sleep that it has begun since it last had its log sent to its holders.
     unsecured_ns: u64,
+    /// Until when its waits for messages are counted in that.
+    #[serde(skip)]
+    counted_until_ns: u64,
     /// The time that it has had a runner.
     pub(super) cpu_ns: u64,
 }
@@ -50,9 +54,34 @@ impl Process {
 impl Thread {
     /// What the thread's clock shows. It must not reach the thread except through the log.
     pub(super) fn peek_ns(&self) -> u64 {
-        let (clocks, node_ns) = (&self.state.process.clocks, self.program.page.unix_ns());
-        clocks.lead_ns.update(|lead_ns| lead_ns.max(clocks.known_ns.saturating_sub(node_ns)));
-        node_ns.saturating_add(clocks.lead_ns.get())
+        let (clocks, steady_ns) = (&self.state.process.clocks, lease_clock().as_nanos() as u64);
+        let least_ns =
+            self.program.page.clock_origin_ns().max(clocks.known_ns.saturating_sub(steady_ns));
+        clocks.origin_ns.update(|origin_ns| origin_ns.max(least_ns));
+        steady_ns.saturating_add(clocks.origin_ns.get())
+    }
+
+    /// Has the clock run on from now, wherever the thread goes on.
+    pub(in crate::thread) fn keep_time(&mut self) {
+        self.state.process.clocks.known_ns = self.peek_ns();
+    }
+
+    /// Counts a wait for a message as a sleep, if another fibre or a timer is due at `at_ns`.
+    pub(super) fn count_as_sleep(&mut self, at_ns: u64, left: Duration, fx: &mut Effects) {
+        let counted_ns = std::mem::replace(&mut self.state.process.clocks.counted_until_ns, at_ns);
+        if !self.io.is_replaying() && at_ns != counted_ns {
+            self.secure_sleep((left.as_nanos() as u64).min(at_ns.abs_diff(counted_ns)), fx);
+        }
+    }
+
+    fn secure_sleep(&mut self, more_ns: u64, fx: &mut Effects) {
+        let clocks = &mut self.state.process.clocks;
+        clocks.unsecured_ns = clocks.unsecured_ns.saturating_add(more_ns);
+        if clocks.unsecured_ns >= NOTED_SLEEP_NS {
+            // The thread may have worked the time out from a reading of the clock.
+            clocks.unsecured_ns = 0;
+            self.io.secure_log(fx);
+        }
     }
 
     pub(in crate::thread) fn sleep_left(&self) -> Option<Duration> {
@@ -227,15 +256,9 @@ impl Thread {
         let now_ns = self.peek_ns();
         let (clocks, left_ns) = (&mut self.state.process.clocks, at_ns.saturating_sub(now_ns));
         if !self.io.is_replaying() && left_ns > 0 {
-            if clocks.wake_at_ns.is_none() {
-                clocks.unsecured_ns = clocks.unsecured_ns.saturating_add(left_ns);
-            }
-            if clocks.unsecured_ns >= NOTED_SLEEP_NS {
-                // The thread may have worked the time out from a reading of the clock.
-                clocks.unsecured_ns = 0;
-                self.io.secure_log(fx);
-            }
-            (clocks.wake_at_ns, clocks.known_ns) = (Some(at_ns), now_ns);
+            let is_new = clocks.wake_at_ns.replace(at_ns).is_none();
+            clocks.known_ns = now_ns;
+            self.secure_sleep(u64::from(is_new) * left_ns, fx);
             return Err(Stop::Blocked);
         }
         (clocks.wake_at_ns, clocks.known_ns) = (None, clocks.known_ns.max(at_ns));

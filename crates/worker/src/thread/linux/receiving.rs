@@ -51,7 +51,9 @@ impl Thread {
         let (is_one_delayed, need_ns) = (fibres.is_one_delayed(), fibres.next_need_ns());
         let spare_time = match need_ns {
             Some(at_ns @ 1..) => {
-                Some(Duration::from_nanos(at_ns.saturating_sub(self.call_time_ns(fx)?)))
+                let left = Duration::from_nanos(at_ns.saturating_sub(self.call_time_ns(fx)?));
+                self.count_as_sleep(at_ns, left, fx);
+                Some(left)
             }
             _ => None,
         };
