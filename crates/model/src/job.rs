@@ -56,6 +56,9 @@ pub struct Input {
     pub is_pack: bool,
 }
 
+/// A node holds no more threads of a job whose programs are at fixed addresses.
+pub const MOST_FIXED_THREADS: u64 = 512;
+
 /// An admitted job: all that a node needs to give birth to any of its threads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Job {

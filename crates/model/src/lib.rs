@@ -24,8 +24,8 @@ pub use ids::{
     Digest, Epoch, JobId, NodeId, ParseIdError, SessionId, TenantId, ThreadId, ThreadKey,
 };
 pub use job::{
-    Exit, Input, Job, JobSpec, Recovery, STDIN_FILE_NAME, STDIN_PIPE_NAME, STDIN_VARIABLE,
-    STDIN_WAS_NOT_SENT,
+    Exit, Input, Job, JobSpec, MOST_FIXED_THREADS, Recovery, STDIN_FILE_NAME, STDIN_PIPE_NAME,
+    STDIN_VARIABLE, STDIN_WAS_NOT_SENT,
 };
 pub use memory::{
     EXTENT_SPACE, Extent, FIXED_EXTENT, HUGE_PAGE_BYTES, INLINE_SPACE, INPUT_SPACE,

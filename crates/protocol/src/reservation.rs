@@ -70,4 +70,6 @@ pub enum Awaited {
     Nodes,
     /// Other jobs, which must end, free memory or be suspended.
     Jobs,
+    /// The tenant's other jobs, which hold its quota.
+    Quota,
 }

@@ -71,7 +71,7 @@ impl State {
         }
         let (began, loads, uptime) = (clock::now(), self.loads(|_| true), self.uptime);
         let seen = self.jobs_seen_running();
-        let (mut to_save, mut overdue) = (Vec::new(), Vec::new());
+        let (mut to_save, mut overdue, mut sizes) = (Vec::new(), Vec::new(), Vec::new());
         for (id, tally) in self.directory.jobs() {
             let job = self.jobs.get_mut(&id).expect("a running job is on record");
             let elapsed = job.unsaved.elapse(uptime);
@@ -91,9 +91,12 @@ impl State {
                 overdue
                     .extend(limit.filter(|&limit| meter.running > limit).map(|limit| (id, limit)));
             }
+            sizes
+                .extend(job.submission.job.task.map(|it| (it.array, job.account.meter.peak_bytes)));
             let is_due = uptime >= *job.unsaved.saved_at.get_or_insert(uptime) + SAVE_EVERY;
             to_save.extend((is_due && job.unsaved.usage != Usage::default()).then_some(id));
         }
+        sizes.into_iter().for_each(|(array, bytes)| self.note_task_size(array, bytes));
         to_save.into_iter().for_each(|id| self.save_account(id));
         overdue.retain(|&(id, _)| self.may_run_on(id));
         for (id, limit) in overdue {

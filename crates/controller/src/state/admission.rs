@@ -4,7 +4,7 @@
 //! leader, finds the job that the first one made. Its id is random, so that a key which is used
 //! again after its job has been forgotten makes a job that nobody takes for the old one.
 
-use super::{JobState, State};
+use super::{JobState, Node, State};
 use crate::clock;
 use crate::error::{Error, Result};
 use crate::records::{Key, Submission, Terms};
@@ -13,6 +13,7 @@ use tidewater_model::units::Size;
 use tidewater_model::{Amount, Behaviour, CpuNeed, Job, JobId, JobSpec, TenantId};
 use tidewater_protocol::directory::Directory;
 use tidewater_protocol::wire::control::Grant;
+use tidewater_scheduler::queue::Sizes;
 use tidewater_worker::program::Footprint;
 
 /// A checked request for a job, whose program and inputs are safely stored.
@@ -58,6 +59,12 @@ impl State {
         let (id, need) = (submission.job.id, submission.need());
         let never = self.why_it_never_fits(&submission);
         let is_queued = if queues {
+            never.map_or(Ok(true), |why| Err(Error::Refused(why)))?
+        } else if self.ledger.has_quota_for(id, tenant, need)
+            && need.bytes <= self.ledger.pool_bytes()
+            && self.node_sizes(Node::is_usable).places(&submission.job) < need.threads
+        {
+            // The ledger knows only sums.
             never.map_or(Ok(true), |why| Err(Error::Refused(why)))?
         } else {
             let may_wait = never.is_none() && self.ledger.has_quota_for(id, tenant, need);
@@ -132,7 +139,7 @@ impl State {
             home_bytes,
             behaviour: Behaviour::CURRENT,
             task: None,
-            machine_bytes: Some(self.machine_bytes(spec, quota).max(birth_bytes)),
+            machine_bytes: Some(self.machine_bytes(spec, quota, birth_bytes).max(birth_bytes)),
             storage_bytes: self
                 .storage_limit(tenant)
                 .map(|it| it.saturating_sub(self.storage_bytes(tenant))),
@@ -150,8 +157,17 @@ impl State {
 
     /// The memory that all ranks could have at once if the job were alone. A user who sets a cap knows
     /// better how many will reach it.
-    fn machine_bytes(&self, spec: &JobSpec, quota: Amount) -> u64 {
-        let capacity = self.ledger.capacity();
+    fn machine_bytes(&self, spec: &JobSpec, quota: Amount, birth_bytes: u64) -> u64 {
+        let mut capacity = self.ledger.capacity();
+        let expected = self.nodes.values().filter(|it| it.is_usable() || it.is_absent(self.now));
+        let places: u64 = expected.map(|it| it.member.spec.memory_bytes / birth_bytes.max(1)).sum();
+        if places < spec.ranks {
+            // It will start only when nodes are back.
+            (capacity.absent_bytes, capacity.nodes) =
+                (capacity.away_bytes, self.nodes.len() as u64);
+            capacity.largest_node_bytes =
+                capacity.largest_node_bytes.max(capacity.largest_away_bytes);
+        }
         let ranks = if spec.memory_cap_bytes.is_some() { 1 } else { spec.ranks };
         let of_a_node = capacity.largest_node_bytes / ranks.div_ceil(capacity.nodes.max(1));
         let bytes = of_a_node.min((capacity.usable_bytes + capacity.absent_bytes) / ranks);
@@ -159,13 +175,19 @@ impl State {
         (bytes - bytes / NODE_OVERHEAD_DIVISOR).min(quota.bytes / ranks).min(cap)
     }
 
-    /// Why the job could not start even if it were alone.
+    pub(super) fn node_sizes(&self, counts: impl Fn(&Node) -> bool) -> Sizes {
+        self.nodes.values().filter(|node| counts(node)).map(|node| &node.member.spec).collect()
+    }
+
+    /// Why the job could not start even if it were alone, and every node were back.
     pub(super) fn why_it_never_fits(&self, submission: &Submission) -> Option<String> {
         let (need, name) = (submission.need(), &submission.tenant_name);
         let (quota, capacity) =
             (self.tenants[&submission.job.tenant].quota(), self.ledger.capacity());
         let (bytes, raise) =
             (Size(need.bytes), format!("raise it with `tidewater tenant set {name}"));
+        let largest_bytes = capacity.largest_node_bytes.max(capacity.largest_away_bytes);
+        let places = self.node_sizes(|_| true).places(&submission.job);
         Some(if need.threads > quota.threads {
             format!(
                 "the job needs {} threads, and tenant {name}'s whole quota is {}; lower -n, or {raise} --max-threads N`",
@@ -177,32 +199,44 @@ impl State {
                  {raise} --max-memory SIZE`",
                 Size(quota.bytes)
             )
-        } else if submission.job.birth_bytes > capacity.largest_node_bytes {
+        } else if submission.job.birth_bytes > largest_bytes {
             format!(
                 "each thread needs {} to start, and the largest node has {}; ask for less, or add a larger node",
                 Size(submission.job.birth_bytes),
-                Size(capacity.largest_node_bytes)
+                Size(largest_bytes)
             )
         } else if need.bytes > capacity.expected_pool_bytes() {
             format!(
                 "the job needs {bytes} to start, and the whole cluster has room for {}; ask for less, or add nodes",
                 Size(capacity.expected_pool_bytes())
             )
+        } else if need.threads > places {
+            format!(
+                "the job has {} ranks that each need {} to start, and the nodes hold only {places} such \
+                 threads; lower -n, ask for less, or add nodes",
+                need.threads,
+                Size(submission.job.birth_bytes)
+            )
         } else {
             return None;
         })
     }
 
-    /// The need that the most CPUs meet. Masking has a price, so an exact kind wins a tie.
+    /// The need that the most CPUs meet. Masking has a price, so an exact kind wins a tie. Drained
+    /// nodes count, but the job is never bound to them alone while there are others.
     fn cpu_need(&self, one_kind: bool) -> Result<CpuNeed> {
-        let nodes = || {
-            let expected = self.nodes.values().filter(|n| n.is_usable() || n.is_absent(self.now));
-            expected.map(|node| &node.member.spec)
+        let nodes = |with_drained: bool| {
+            let counts = move |it: &&Node| {
+                it.is_usable() || it.is_absent(self.now) || with_drained && it.member.draining
+            };
+            self.nodes.values().filter(counts).map(|node| &node.member.spec)
         };
-        let needs = nodes().flat_map(|n| [CpuNeed::Kind(n.cpu.kind), CpuNeed::Level(n.cpu.level)]);
+        let choosers = nodes(nodes(false).next().is_none());
+        let needs = choosers.flat_map(|n| [CpuNeed::Kind(n.cpu.kind), CpuNeed::Level(n.cpu.level)]);
         let needs = needs.filter(|need| !one_kind || matches!(need, CpuNeed::Kind(_)));
         let best = BTreeSet::from_iter(needs).into_iter().max_by_key(|&need| {
-            let cpus: f64 = nodes().filter(|node| node.cpu.meets(need)).map(|node| node.cpus).sum();
+            let cpus: f64 =
+                nodes(true).filter(|node| node.cpu.meets(need)).map(|node| node.cpus).sum();
             ((cpus * 1e3) as u64, matches!(need, CpuNeed::Kind(_)))
         });
         best.ok_or_else(|| {

@@ -16,6 +16,9 @@ pub(super) struct Load {
     unsaved_threads: u64,
     is_refused_mail_room: bool,
     pub is_cramped: bool,
+    /// What its requests wait for, and the size that the largest waiting thread would then have.
+    pub short_bytes: u64,
+    pub largest_short_bytes: u64,
     pub nodes: u64,
     pub memory_bytes: u64,
     pub runnable: f64,
@@ -67,6 +70,14 @@ impl State {
             load.is_cramped |= part.wanted_bytes > 0;
             load.is_refused_mail_room |= part.is_refused_mail_room;
             load.memory_bytes = load.memory_bytes.saturating_add(part.memory_bytes);
+        }
+        let shortages = self.nodes.values().flat_map(|node| &node.report.memory.shortages);
+        for it in shortages.filter(|it| is_wanted(it.job)) {
+            let load = loads.entry(it.job).or_default();
+            let size_bytes = it.bytes.saturating_add(it.thread.map_or(0, |(_, bytes)| bytes));
+            load.is_cramped |= it.has_quota;
+            load.short_bytes = load.short_bytes.saturating_add(it.bytes);
+            load.largest_short_bytes = load.largest_short_bytes.max(size_bytes);
         }
         loads
     }

@@ -32,6 +32,8 @@ pub(super) struct JobState {
     pub description_bytes: u64,
     /// Why the planner last had no node for its threads.
     pub unplaceable: Option<String>,
+    /// That was for want of room. Until they have some, they keep their quota and take none of the cluster's memory.
+    pub lacks_room: bool,
     /// Threads that are being suspended because only an unreachable node is large enough, and what each needs.
     pub outgrown: BTreeMap<ThreadId, u64>,
     /// Why its output last could not be stored.
@@ -54,6 +56,7 @@ impl JobState {
             history,
             description_bytes,
             unplaceable,
+            lacks_room: false,
             outgrown: BTreeMap::new(),
             output_trouble,
             unconfirmed_bytes,
@@ -142,13 +145,13 @@ impl State {
     }
 
     pub(super) fn count_job(&mut self, id: JobId, tally: Tally) {
-        let JobState { submission: Submission { job, nodes, .. }, history, .. } = &self.jobs[&id];
-        self.ledger.set_job(
-            id,
-            job.tenant,
-            self.entries_of(id, tally),
-            tally.restoring - tally.resuming,
-        );
+        let JobState { submission: Submission { job, nodes, .. }, history, account, .. } =
+            &self.jobs[&id];
+        let entries = self.counted_entries(id, tally);
+        self.ledger.set_job(id, job.tenant, entries, tally.restoring - tally.resuming);
+        // A job from the queue waits for quota throughout, and any other for what it had before a loss.
+        let had_bytes = tally.recoveries.min(1) * account.meter.peak_bytes;
+        self.ledger.set_patience(id, history.start.map_or(had_bytes, |_| u64::MAX));
         self.ledger.set_admitted_with(id, *nodes);
         self.ledger.set_remains(id, tally.exited * job.birth_bytes);
         if history.recoveries != tally.recoveries {
@@ -157,6 +160,14 @@ impl State {
                 (history.recoveries, history.setback) = (tally.recoveries, setback)
             });
         }
+    }
+
+    /// As the ledger counts them.
+    pub(super) fn counted_entries(&self, id: JobId, tally: Tally) -> Entries {
+        let (job, mut entries) = (&self.jobs[&id], self.entries_of(id, tally));
+        entries.on_disk_bytes +=
+            u64::from(job.lacks_room) * tally.unplaced * job.submission.job.birth_bytes;
+        entries
     }
 
     pub(super) fn entries_of(&self, id: JobId, tally: Tally) -> Entries {

@@ -178,6 +178,9 @@ impl State {
 
     pub(super) fn end_session(&mut self, seat: Seat, why: &str) {
         let threads = self.directory.named_in(seat).count();
+        for job in BTreeSet::from_iter(self.directory.named_in(seat).map(|key| key.job)) {
+            self.keep_quota(job, seat);
+        }
         self.directory.end_session(seat);
         self.absorb_directory();
         self.ledger.end_session(seat.session);

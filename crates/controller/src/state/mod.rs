@@ -238,6 +238,12 @@ impl State {
         self.run_queue();
         self.place_waiting_threads();
         self.absorb_directory();
+        if cfg!(debug_assertions) {
+            self.ledger.audit();
+            self.ledger.audit_jobs(
+                self.directory.jobs().map(|(id, it)| (id, self.counted_entries(id, *it))),
+            );
+        }
         self.release_successes();
         self.fold_ended_tasks();
         self.release_dependents();

@@ -65,10 +65,34 @@ impl State {
 
     fn try_to_place(&mut self, job: JobId) {
         if self.stays_lost(job) {
-            return self.job_mut(job).unplaceable = Some("the job has been suspended".into());
+            return self.note_unplaceable(job, Some("the job has been suspended".into()), true);
         }
         let wait = self.place_job_somewhere(job).err();
-        self.jobs.entry(job).and_modify(|job| job.unplaceable = wait.map(|it| it.to_string()));
+        let lacks_room = match wait {
+            Some(Wait::NoMemory { .. } | Wait::NoNode { .. }) => true,
+            Some(_) => self.jobs.get(&job).is_some_and(|it| it.lacks_room),
+            None => false,
+        };
+        self.note_unplaceable(job, wait.map(|it| it.to_string()), lacks_room);
+    }
+
+    fn note_unplaceable(&mut self, id: JobId, why: Option<String>, lacks_room: bool) {
+        let Some(job) = self.jobs.get_mut(&id) else { return };
+        job.unplaceable = why;
+        if std::mem::replace(&mut job.lacks_room, lacks_room) != lacks_room {
+            self.directory.tally(id).into_iter().for_each(|tally| self.count_job(id, tally));
+        }
+    }
+
+    /// Ranks that have had to wait for room must have the cluster's memory anew.
+    fn check_pool(&self, id: JobId) -> Result<(), Wait> {
+        let job = &self.jobs[&id];
+        let (need, each) = (job.submission.need(), Size(job.submission.job.birth_bytes));
+        let free_bytes = self.ledger.soon_free_bytes_for(id);
+        match job.lacks_room && self.ledger.pool_bytes() > 0 && need.bytes > free_bytes {
+            true => Err(Wait::NoMemory { threads: need.threads, each, fit: free_bytes / each.0 }),
+            false => Ok(()),
+        }
     }
 
     /// The jobs that have threads with no node.
@@ -97,6 +121,12 @@ impl State {
         })
     }
 
+    /// A job's ranks are born together. Any other thread can go on as soon as it has room itself.
+    pub(super) fn is_placed_whole(&self, job: JobId) -> bool {
+        let is_unborn = self.directory.entries(job).all(|(_, it)| it.epoch == Epoch::default());
+        is_unborn || self.directory.recovers_as_a_whole(job)
+    }
+
     fn next_waiting_job(&self, after: Option<JobId>) -> Option<JobId> {
         let last = |job| Excluded(ThreadKey { job, thread: ThreadId(u64::MAX) });
         let mut rest = self.directory.unplaced().range((after.map_or(Unbounded, last), Unbounded));
@@ -122,6 +152,7 @@ impl State {
             if unborn && first.thread.rank().is_some() {
                 // Ranks are placed all at once, so none of them has had a node.
                 let ranks = self.jobs[&job].submission.job.spec.ranks;
+                self.check_pool(job)?;
                 let shares = self.planner.present().place_ranks(self.now, job, ranks)?;
                 let nodes = shares.into_iter().flat_map(|(node, n)| (0..n).map(move |_| node));
                 nodes.zip(0..).for_each(|(node, rank)| self.give(key(ThreadId(rank)), node));

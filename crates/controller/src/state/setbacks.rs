@@ -1,13 +1,16 @@
 //! Finds the jobs that a fault has set back, and that may not have made up for it yet.
 //!
 //! Any thread of such a job may be late, since it may wait for the one that was struck. So its nodes do not
-//! take unreceived mail for mail that will never be received, which would have an allocation refused.
+//! take unreceived mail for mail that will never be received, which would have an allocation refused. The
+//! ledger keeps for it the quota that it had.
 
 use super::State;
 use crate::clock;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::JobId;
+use tidewater_protocol::entry::Seat;
+use tidewater_protocol::reservation::Class;
 
 const CHECK_EVERY: Duration = Duration::from_millis(500);
 /// Lost work may take this many times as long to do again.
@@ -76,6 +79,21 @@ impl State {
         setback.left
     }
 
+    /// Threads of the job in this session are about to be given up for lost. What they were granted since they
+    /// were last saved is in no log, so they will ask for it anew.
+    pub(super) fn keep_quota(&mut self, job: JobId, seat: Seat) {
+        let Some(birth_bytes) = self.jobs.get(&job).map(|it| it.submission.job.birth_bytes) else {
+            return;
+        };
+        let load = self.nodes[&seat.node].report.jobs.iter().find(|load| load.job == job);
+        let reported_bytes =
+            load.map_or(0, |it| it.memory_bytes.saturating_sub(it.threads * birth_bytes));
+        let rows = self.ledger.reservations(seat.session).iter();
+        let rows = rows.filter(|row| row.job == Some(job) && row.class == Class::Pinned);
+        let synced_bytes = rows.map(|row| row.amount.bytes).sum();
+        self.ledger.keep_for(job, reported_bytes.saturating_sub(synced_bytes));
+    }
+
     fn longest_unsaved(&self, job: JobId) -> Duration {
         let submission = &self.jobs[&job].submission;
         let age = Duration::try_from_secs_f64(clock::unix_s() - submission.submitted_at);
@@ -95,6 +113,7 @@ impl State {
             }
             jobs.insert(job, setback);
         }
+        self.ledger.keep_only_for(|job| jobs.get(&job).is_some_and(|it| !it.left.is_zero()));
         self.setbacks = Setbacks { jobs, next_check: self.now + CHECK_EVERY };
     }
 
@@ -112,7 +131,8 @@ impl State {
         }
         samples.retain(|&job, sample| {
             let Some(tally) = self.directory.tally(job) else { return false };
-            sample.is_interrupted |= tally.restoring + tally.suspended > 0;
+            sample.is_interrupted |=
+                tally.restoring + tally.suspended > 0 || tally.recoveries > 0 && tally.unplaced > 0;
             true
         });
         samples

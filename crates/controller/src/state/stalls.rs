@@ -123,6 +123,7 @@ impl State {
                     && state.history.end.is_none()
                     && !state.history.is_queued
                     && !hopeless.contains_key(other)
+                    && self.ledger.awaited_quota_bytes(*other).is_none()
             };
             (is_past && !self.jobs.iter().any(may_end)).then_some((job, submission, quota_bytes))
         });

@@ -17,7 +17,7 @@ use tidewater_worker::max_map_count;
 /// One part in this many is left for the worker's own, and for what its threads go on to map.
 const RESERVE_DIVISOR: u64 = 16;
 /// For a worker that has a process for each thread. Each takes about ten of the node's descriptors.
-const MOST_PROCESSES: u64 = 512;
+const MOST_PROCESSES: u64 = tidewater_model::MOST_FIXED_THREADS;
 const DESCRIPTORS_PER_PROCESS: u64 = 32;
 const CANNOT_MAP: &str = "cannot map another of its threads; add a node, or raise vm.max_map_count";
 

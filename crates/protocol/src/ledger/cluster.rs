@@ -4,7 +4,7 @@ use super::{Ledger, grantable_bytes};
 use crate::reservation::{Class, Reservation, Usage};
 use crate::wire::control::Want;
 use std::collections::BTreeMap;
-use tidewater_model::{JobId, SessionId, TenantId};
+use tidewater_model::{Amount, JobId, SessionId, TenantId};
 
 impl Ledger {
     /// What can be granted on the nodes that are usable now.
@@ -46,16 +46,29 @@ impl Ledger {
         }
     }
 
-    pub(super) fn free_bytes_for(&self, want: &Want) -> u64 {
-        let own_bytes = self.earmarks.get(&want.job).copied().unwrap_or(0);
-        let free_bytes = self.pool_bytes().saturating_sub(self.taken_bytes());
-        let unclaimed_bytes = free_bytes.saturating_sub(self.earmarked_bytes);
-        (own_bytes + unclaimed_bytes).min(free_bytes)
+    /// What would be reclaimed for a new job, of one tenant's or of all.
+    pub fn releasable(&self, tenant: Option<TenantId>) -> Amount {
+        let usage = self.table.usage(tenant);
+        usage[Class::Spare] + usage[Class::InTransit] + usage[Class::Peak]
     }
 
-    /// What the job would take with all its threads in memory, and all else released.
-    pub(super) fn pinned_bytes(&self, job: JobId) -> u64 {
-        let entry_bytes = self.jobs.get(&job).map_or(0, |it| it.entries.held().bytes);
-        entry_bytes + self.table.job_usage(job)[Class::Pinned].bytes
+    /// What is free once that has been reclaimed.
+    pub fn soon_free_bytes(&self) -> u64 {
+        (self.pool_bytes() + self.releasable(None).bytes).saturating_sub(self.taken_bytes())
+    }
+
+    /// The part of that which is not kept for other jobs.
+    pub fn soon_free_bytes_for(&self, job: JobId) -> u64 {
+        self.part_for(job, self.soon_free_bytes())
+    }
+
+    pub(super) fn free_bytes_for(&self, want: &Want) -> u64 {
+        self.part_for(want.job, self.pool_bytes().saturating_sub(self.taken_bytes()))
+    }
+
+    fn part_for(&self, job: JobId, free_bytes: u64) -> u64 {
+        let own_bytes = self.earmarks.get(&job).copied().unwrap_or(0);
+        let unclaimed_bytes = free_bytes.saturating_sub(self.earmarked_bytes);
+        (own_bytes + unclaimed_bytes).min(free_bytes)
     }
 }

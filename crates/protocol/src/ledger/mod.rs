@@ -2,7 +2,8 @@
 //!
 //! A tenant holds what its [entries](Entries) count, and what nodes have leased for it. The leases are one
 //! [`table`] of [reservations](crate::reservation). Every grant is made here, one at a time, and counts from that
-//! instant. [`requests`] has the rule, and [`reclaim`] gets reservations released.
+//! instant. [`requests`] has the rule, and [`reclaim`] gets reservations released. [`jobs`] says when one of a
+//! tenant's jobs waits for another.
 //!
 //! Its workers' own memory has an allowance beside the quota: see [`workers`]. So do its threads that have
 //! exited: see [`remains`].
@@ -13,8 +14,10 @@
 //!   lease, the answer is `Later` unless it fits even at the worst.
 //! - The work for one sync depends on that session's reservations, and not on how many nodes or tenants there are.
 
+mod audit;
 mod bounds;
 mod cluster;
+mod jobs;
 mod recall;
 mod reclaim;
 mod remains;
@@ -23,6 +26,8 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod workers;
+
+pub use workers::WORKER_BYTES;
 
 use crate::reservation::{Class, Reservation};
 use crate::wire::control::{Grant, Want};
@@ -62,6 +67,9 @@ pub struct Ledger {
     pressed_until: BTreeMap<(Scope, Class), Duration>,
     pending: BTreeMap<(TenantId, Asker), Pending>,
     waits: BTreeMap<JobId, Wait>,
+    quota_waits: BTreeMap<(TenantId, JobId), jobs::QuotaWait>,
+    /// What each job that is making up for a loss held before it.
+    regaining: BTreeMap<(TenantId, JobId), Amount>,
 }
 
 /// What the directory's entries count, for one job or for all of a tenant's.
@@ -83,6 +91,7 @@ struct JobAccount {
     remains_bytes: u64,
     /// How many nodes there were when it was admitted.
     admitted_with: Option<u64>,
+    patient_bytes: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -182,6 +191,8 @@ impl Ledger {
             self.set_job(job, tenant, Entries::default(), 0);
             self.set_remains(job, 0);
             self.jobs.remove(&job);
+            self.quota_waits.remove(&(tenant, job));
+            self.regaining.remove(&(tenant, job));
         }
     }
 
@@ -363,9 +374,9 @@ fn grantable_bytes(cluster_bytes: u64) -> u64 {
 }
 
 impl Capacity {
-    /// What can be granted once the nodes that went down lately are back.
+    /// What can be granted once the nodes that are away are back.
     pub fn expected_pool_bytes(self) -> u64 {
-        grantable_bytes(self.usable_bytes + self.absent_bytes)
+        grantable_bytes(self.usable_bytes + self.away_bytes)
     }
 }
 

@@ -18,7 +18,7 @@ pub(super) const RECALL_LIFE: Duration = Duration::from_secs(5);
 /// A recall from the whole cluster costs every node a sync, so those for waiting requests are this far apart.
 const CLUSTER_RECALL_GAP: Duration = Duration::from_millis(200);
 /// A request that waits is repeated well within this time. A shorter wait is not worth showing.
-const ASKED_WITHIN: Duration = Duration::from_secs(1);
+pub(super) const ASKED_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Asker {
@@ -72,6 +72,7 @@ impl Ledger {
     pub fn expire(&mut self, now: Duration) {
         self.pending.retain(|_, pending| now < pending.asked + RECALL_LIFE);
         self.waits.retain(|_, wait| now < wait.asked + ASKED_WITHIN);
+        self.quota_waits.retain(|_, wait| now < wait.asked + ASKED_WITHIN);
         self.pressed_until.retain(|_, until| now < *until);
     }
 
@@ -96,6 +97,7 @@ impl Ledger {
             (wait.awaited, wait.asked) = (awaited, now);
         } else if want.is_essential {
             self.waits.remove(&want.job);
+            self.quota_waits.remove(&(want.tenant, want.job));
         }
         if let Grant::Granted(amount) = grant {
             self.use_earmark(want.job, amount.bytes);
@@ -184,7 +186,9 @@ impl Ledger {
         }
         let with_lost = at_worst(account.owed);
         let fits = fits_quota(with_lost) && (account.is_stranded || with_lost.bytes < u64::MAX);
-        (account.restoring > 0 && !fits).then_some(Awaited::Restores)
+        let takes_what_is_kept =
+            fits_quota(want.need) && !fits_quota(at_worst(self.kept(want.tenant, Some(want.job))));
+        (account.restoring > 0 && !fits || takes_what_is_kept).then_some(Awaited::Restores)
     }
 
     fn decide_past_quota(&mut self, asker: Asker, want: &Want, now: Duration) -> Grant {
@@ -219,7 +223,8 @@ impl Ledger {
             }
             false => self.reclaim(scope, want, lacking_bytes, now),
         };
-        let hope = class.map(Awaited::Reclaim);
+        let others = self.waits_for_quota(want, now).then_some(Awaited::Quota);
+        let hope = class.map(Awaited::Reclaim).or(others);
         self.refuse_after_recall((want.tenant, asker), scope, hope.ok_or(reason), now)
     }
 
@@ -257,7 +262,7 @@ impl Ledger {
                 return Grant::Refused(reason);
             }
             Asker::Node(..) => {
-                let alone_bytes = self.pinned_bytes(want.job) + need_bytes;
+                let alone_bytes = self.pinned(want.job).bytes + need_bytes;
                 if alone_bytes <= whole_bytes {
                     self.recall_cluster(gap, now);
                     let needs_nodes = alone_bytes > grantable_bytes(usable_bytes);

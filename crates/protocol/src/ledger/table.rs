@@ -56,6 +56,14 @@ impl Table {
         self.by_job.get(&job).copied().unwrap_or_default()
     }
 
+    pub fn audit(&self) {
+        let mut afresh = Self::default();
+        for (&session, rows) in &self.rows {
+            rows.iter().for_each(|&row| afresh.add(session, row));
+        }
+        assert_eq!(*self, afresh);
+    }
+
     fn count(&mut self, row: &Reservation, change: impl Fn(Amount) -> Amount) {
         let apply = |usage: &mut Usage| usage[row.class] = change(usage[row.class]);
         apply(&mut self.total);

@@ -14,7 +14,7 @@ use tidewater_model::units::Size;
 use tidewater_model::{JobId, TenantId};
 
 /// What a node sets aside for each worker.
-const WORKER_BYTES: u64 = 10 << 20;
+pub const WORKER_BYTES: u64 = 10 << 20;
 /// Every tenant may have these, and one for each node.
 const FREE_WORKERS: u64 = 8;
 

@@ -67,9 +67,10 @@ impl MemoryShares {
                 let is_met = grow(&mut room, claimant, *node, shortage, waited_s);
                 bytes += u64::from(is_met && !shortage.has_quota) * shortage.bytes;
             }
+            let waited_s = self.clocks.short_for_s(claimant.id).unwrap_or(0.0);
             match claimant.job.unborn_bytes {
                 0 => {}
-                unborn if room.attempt(|room| room.take(claimant, unborn)) => bytes += unborn,
+                _ if let Some(born) = bear(&mut room, claimant, waited_s) => bytes += born,
                 _ if room.is_out_of_searches() => {}
                 _ => plan.turned_away.push(claimant.id),
             }
@@ -110,10 +111,27 @@ fn grow(room: &mut Room, claimant: &Claimant, at: usize, it: &Shortage, unhelped
     })
 }
 
+/// Finds memory for the threads that have no node, or for a good part of them. Returns how much.
+fn bear(room: &mut Room, claimant: &Claimant, waited_s: f64) -> Option<u64> {
+    let &Job { unborn_bytes: mut bytes, unborn_threads: mut threads, .. } = claimant.job;
+    let each_bytes = bytes / threads.max(1);
+    loop {
+        let claimant = &claimant.asking(room, bytes, false, waited_s);
+        if room
+            .attempt(|it| it.house_all(claimant, threads, each_bytes) && it.take(claimant, bytes))
+        {
+            return Some(bytes);
+        }
+        threads = Some(threads / 2).filter(|&it| it > 0 && claimant.job.may_start_in_part)?;
+        bytes = threads * each_bytes;
+    }
+}
+
 /// Resumes the job's threads for which there is room now. Returns the bytes of those for which there soon will be.
 fn resume(room: &mut Room, claimant: &Claimant, plan: &mut Plan) -> u64 {
     let threads = &claimant.job.suspended;
     let (mut resumed, mut awaited_bytes) = (Vec::new(), 0);
+    let mut hosts = BTreeSet::new();
     for unit in threads.chunks(if claimant.job.is_coupled { threads.len().max(1) } else { 1 }) {
         let bytes = unit.iter().map(|thread| thread.bytes).sum();
         if claimant.has_just_given_way() && !room.has_plenty_for(bytes) {
@@ -136,11 +154,13 @@ fn resume(room: &mut Room, claimant: &Claimant, plan: &mut Plan) -> u64 {
         if !is_met {
             break;
         } else if awaited_bytes == 0 && room.is_vacant(&nodes) {
+            hosts.extend(&nodes);
             resumed.extend(unit.iter().zip(nodes).map(|(it, at)| (it.id, room.id_of(at))));
         } else {
             awaited_bytes += bytes;
         }
     }
+    room.start_workers(claimant.id, hosts);
     plan.resume.extend((!resumed.is_empty()).then_some((claimant.id, resumed)));
     awaited_bytes
 }

@@ -7,8 +7,9 @@ use super::Snapshot;
 use super::victims::{Claimant, Ground};
 use crate::parameters::{USABLE_MEMORY, WIDTH};
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::{JobId, NodeId, TenantId, ThreadId};
+use tidewater_protocol::ledger::WORKER_BYTES;
 
 const MARGIN_DIVISOR: u64 = 32;
 /// One plan weighs about so many groups as victims. Claims that it does not get to are left to the next.
@@ -88,7 +89,8 @@ impl<'a> Room<'a> {
             threads: groups.iter().map(|group| group.threads).collect(),
         };
         for job in jobs.values() {
-            *room.resident_bytes.entry(job.tenant).or_default() += job.resident_bytes as i64;
+            *room.resident_bytes.entry(job.tenant).or_default() +=
+                (job.resident_bytes + job.worker_bytes) as i64;
         }
         for (index, group) in groups.iter().enumerate() {
             room.groups_at[group.node].push(index);
@@ -154,6 +156,26 @@ impl<'a> Room<'a> {
         })?;
         self.occupy(at, bytes);
         Some(at)
+    }
+
+    /// Gives nodes to so many like threads.
+    pub fn house_all(&mut self, claimant: &Claimant, mut threads: u64, each_bytes: u64) -> bool {
+        while threads > 0 {
+            let Some(at) = self.house(claimant, each_bytes, &[]) else { return false };
+            let more = (self.free_bytes[at].max(0) as u64 / each_bytes.max(1)).min(threads - 1);
+            self.occupy(at, more * each_bytes);
+            threads -= 1 + more;
+        }
+        true
+    }
+
+    /// The job is to have threads on these nodes, so later claims cannot have what its new workers will take.
+    pub fn start_workers(&mut self, job: JobId, nodes: BTreeSet<usize>) {
+        for at in nodes {
+            if self.groups_at[at].iter().all(|&it| self.snapshot.groups[it].job != job) {
+                self.occupy(at, WORKER_BYTES);
+            }
+        }
     }
 
     /// The node with the most free memory, if that is enough.
@@ -379,8 +401,11 @@ impl<'a> Room<'a> {
                 let group = &self.snapshot.groups[index];
                 let bytes = sign * (threads * group.each_bytes) as i64;
                 self.threads[index] = self.threads[index].strict_add_signed(-sign * threads as i64);
-                self.count_on_node(group.node, -bytes);
-                self.count_in_pool(self.snapshot.jobs[&group.job].tenant, -bytes);
+                let worker_bytes = sign * (threads * group.worker_bytes) as i64;
+                let tenant = self.snapshot.jobs[&group.job].tenant;
+                self.count_on_node(group.node, -bytes - worker_bytes);
+                self.count_in_pool(tenant, -bytes);
+                *self.resident_bytes.entry(tenant).or_default() -= worker_bytes;
             }
             Change::Spare { group } => {
                 self.threads[group] = self.threads[group].strict_add_signed(-sign)

@@ -49,6 +49,12 @@ pub struct Job {
     pub shortages: Vec<(usize, Shortage)>,
     /// For its threads that have yet to be given a first node.
     pub unborn_bytes: u64,
+    /// How many they are. It is 0 until the job is admitted, which takes room only in the pool.
+    pub unborn_threads: u64,
+    /// Some of them can go on without the rest.
+    pub may_start_in_part: bool,
+    /// What its workers take of the nodes' capacity. That is outside the pool, but counts in its tenant's share.
+    pub worker_bytes: u64,
     /// The first of its threads that wait to be resumed, and what all of them need.
     pub suspended: Vec<SuspendedThread>,
     pub suspended_bytes: u64,
@@ -76,6 +82,8 @@ pub struct Group {
     pub thread: Option<ThreadId>,
     pub threads: u64,
     pub each_bytes: u64,
+    /// Each one's part of [`Job::worker_bytes`].
+    pub worker_bytes: u64,
     pub is_idle: bool,
 }
 

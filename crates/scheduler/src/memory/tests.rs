@@ -23,6 +23,7 @@ fn full_cluster(owners_weight: f64) -> Snapshot {
         thread: None,
         threads: 10,
         each_bytes: 9 * MIB,
+        worker_bytes: 0,
         is_idle: false,
     };
     let job = |tenant, weight| Job {

@@ -54,7 +54,7 @@ impl<'a> Claimant<'a> {
         for job in snapshot.jobs.values() {
             let claim =
                 claims.entry(job.tenant).or_insert(Claim { weight: job.weight, demand: 0.0 });
-            claim.demand += (job.resident_bytes + job.wanted_bytes()) as f64;
+            claim.demand += (job.resident_bytes + job.worker_bytes + job.wanted_bytes()) as f64;
         }
         let shares = MaxMin::new(snapshot.pool_bytes as f64, claims.values().copied());
         let claimant = |(&id, job): (&JobId, &'a Job)| {

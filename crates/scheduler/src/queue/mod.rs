@@ -5,10 +5,14 @@
 //!
 //! Invariant: those that overtake a tenant's first such job hold no more than it would leave over. So it
 //! starts, at the latest, when the jobs that it found running have ended. Other tenants keep room in the
-//! same way, unless they are heavier, or it would not fit even without their jobs.
+//! same way, unless they are heavier, or it would not fit even without their jobs. A tenant's first
+//! running job that waits for memory is overtaken by no more than it would leave over either.
 
+mod fit;
 #[cfg(test)]
 mod tests;
+
+pub use fit::Sizes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tidewater_model::{Amount, JobId, TenantId};
@@ -34,8 +38,19 @@ pub struct Tenant {
     pub task_cpus: f64,
     /// What each of its running jobs that were queued holds, by the serial of its start.
     pub started: Vec<(u64, Amount)>,
+    /// The oldest of its running jobs that wait for memory which the usable nodes could give.
+    pub short: Option<Short>,
     /// In the order of their submission.
     pub waiting: VecDeque<Waiter>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Short {
+    pub job: JobId,
+    /// The serial of its start.
+    pub since: u64,
+    /// What others may hold without keeping it from all that it wants.
+    pub spare_bytes: u64,
 }
 
 /// A job that could start, or an array with tasks that could.
@@ -83,6 +98,8 @@ impl Snapshot {
     pub fn plan(mut self, most_starts: usize) -> Plan {
         let (mut plan, mut across) = (Plan::default(), self.reserve_across_tenants());
         let mut within = BTreeMap::<TenantId, Reservation>::new();
+        let short = self.tenants.iter().filter_map(|(&id, it)| Some((id, it.reserve_for_short()?)));
+        let mut short = BTreeMap::from_iter(short);
         let mut turns = BTreeSet::from_iter(self.tenants.keys().map(|&id| self.turn(id)));
         while plan.starts.len() < most_starts
             && let Some((_, id)) = turns.pop_first()
@@ -92,7 +109,7 @@ impl Snapshot {
             let binds =
                 |of: &TenantId, job| job != waiter.job && tenant.weight <= self.tenants[of].weight;
             let across = across.as_mut().filter(|(of, it)| binds(of, it.job)).map(|(_, it)| it);
-            let reservations = [within.get_mut(&id), across];
+            let reservations = [short.get_mut(&id), within.get_mut(&id), across];
             let behind = reservations.iter().flatten().find(|it| !waiter.grown().fits_in(it.spare));
             let wait = match self.obstacle(tenant, &waiter) {
                 lack @ (None | Some(Wait::Quota | Wait::Memory)) => {
@@ -138,22 +155,40 @@ impl Snapshot {
 
     fn reserve_within(&self, tenant: &Tenant, waiter: &Waiter) -> Reservation {
         let all = Amount { bytes: tenant.quota.bytes.min(self.pool_bytes), ..tenant.quota };
-        Reservation { job: waiter.job, spare: all - waiter.grown() - tenant.overtaking(waiter) }
+        Reservation {
+            job: waiter.job,
+            spare: all - waiter.grown() - tenant.overtaking(waiter.since),
+        }
+    }
+
+    /// Its own tenant's order must let it start, or the room would be kept for nothing.
+    fn first_to_need_only_memory<'a>(&self, tenant: &'a Tenant) -> Option<&'a Waiter> {
+        let (short, mut within) = (tenant.reserve_for_short(), None);
+        tenant.waiting.iter().find(|waiter| {
+            let is_behind =
+                [short, within].iter().flatten().any(|it| !waiter.grown().fits_in(it.spare));
+            match self.obstacle(tenant, waiter) {
+                None | Some(Wait::Memory) if !is_behind => return true,
+                None | Some(Wait::Memory | Wait::Quota) => {
+                    within.get_or_insert_with(|| self.reserve_within(tenant, waiter));
+                }
+                Some(_) => {}
+            }
+            false
+        })
     }
 
     /// For the one that has waited longest, of the jobs that only other tenants' later jobs could keep out.
     fn reserve_across_tenants(&self) -> Option<(TenantId, Reservation)> {
         let mut firsts = Vec::from_iter(self.tenants.iter().filter_map(|(&id, tenant)| {
-            let needs_only_memory =
-                |it: &&Waiter| matches!(self.obstacle(tenant, it), None | Some(Wait::Memory));
-            Some((id, tenant.weight, tenant.waiting.iter().find(needs_only_memory)?))
+            Some((id, tenant.weight, self.first_to_need_only_memory(tenant)?))
         }));
         firsts.sort_by_key(|(.., waiter)| waiter.since);
         firsts.into_iter().find_map(|(id, weight, waiter)| {
             let bound =
                 self.tenants.iter().filter(|(other, it)| **other != id && it.weight <= weight);
-            let their_bytes: u64 = bound.map(|(_, it)| it.overtaking(waiter).bytes).sum();
-            let own_bytes = self.tenants[&id].overtaking(waiter).bytes;
+            let their_bytes: u64 = bound.map(|(_, it)| it.overtaking(waiter.since).bytes).sum();
+            let own_bytes = self.tenants[&id].overtaking(waiter.since).bytes;
             let bytes = self.pool_bytes.saturating_sub(waiter.need.bytes + their_bytes + own_bytes);
             let reservation =
                 Reservation { job: waiter.job, spare: Amount { threads: u64::MAX, bytes } };
@@ -163,8 +198,14 @@ impl Snapshot {
 }
 
 impl Tenant {
-    fn overtaking(&self, waiter: &Waiter) -> Amount {
-        let later = self.started.iter().filter(|(serial, _)| *serial > waiter.since);
+    fn reserve_for_short(&self) -> Option<Reservation> {
+        let Short { job, since, spare_bytes } = self.short?;
+        let bytes = spare_bytes.saturating_sub(self.overtaking(since).bytes);
+        Some(Reservation { job, spare: Amount { threads: u64::MAX, bytes } })
+    }
+
+    fn overtaking(&self, since: u64) -> Amount {
+        let later = self.started.iter().filter(|(serial, _)| *serial > since);
         later.fold(Amount::ZERO, |sum, (_, held)| sum + *held)
     }
 

@@ -109,6 +109,7 @@ impl Cluster {
                 }
             }
             self.ledger.expire(self.now);
+            self.ledger.audit();
             if self.ledger.have_all_reported() {
                 self.share_memory();
             }
@@ -317,6 +318,7 @@ impl Cluster {
                         thread,
                         threads: 1,
                         each_bytes,
+                        worker_bytes: 0,
                         is_idle,
                     });
                 }

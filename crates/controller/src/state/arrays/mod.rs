@@ -16,6 +16,7 @@ use std::mem::take;
 use tidewater_model::{INDEX_VARIABLE, Job, JobId, JobRef, Task};
 use tidewater_protocol::directory::Outcome;
 use tidewater_protocol::ending::Event;
+use tidewater_protocol::wire::control::Want;
 
 impl State {
     /// The job itself, or the job that this task is while it runs.
@@ -44,6 +45,20 @@ impl State {
         if !tasks.is_some_and(|tasks| tasks.are_short()) {
             self.plan_soon();
         }
+    }
+
+    /// A task shows how large its array's tasks are even by a request that is not granted.
+    pub(super) fn learn_task_size(&mut self, want: &Want) {
+        let Some(task) = self.jobs.get(&want.job).and_then(|it| it.submission.job.task) else {
+            return;
+        };
+        let more_bytes = self.ledger.awaited_quota_bytes(want.job).unwrap_or(0);
+        self.note_task_size(task.array, self.ledger.held_by(want.job).bytes + more_bytes);
+    }
+
+    pub(super) fn note_task_size(&mut self, array: JobId, bytes: u64) {
+        let tasks = self.tasks_mut(array);
+        tasks.largest_bytes = tasks.largest_bytes.max(bytes);
     }
 
     /// How users name a job that nodes know by this id.

@@ -29,6 +29,8 @@ pub struct Tasks {
     pub pages: BTreeMap<u64, Page>,
     /// The serial of the last start.
     pub last_serial: u64,
+    /// The most that this leader has seen a task hold, or ask for within the quota.
+    pub largest_bytes: u64,
     /// A moving average of the CPU time of those that have ended.
     recent_cpu: Option<Duration>,
     /// No task before this position is queued.
@@ -49,6 +51,7 @@ impl Tasks {
             running,
             pages,
             last_serial,
+            largest_bytes: 0,
             recent_cpu,
             next,
             succeeded,

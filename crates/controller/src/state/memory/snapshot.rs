@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::{JobId, TenantId, ThreadKey};
 use tidewater_protocol::entry::Entry;
+use tidewater_protocol::ledger::WORKER_BYTES;
 use tidewater_protocol::reservation::{Class, Usage};
 use tidewater_protocol::wire::control::JobLoad;
 use tidewater_scheduler::memory::{self, Group, Snapshot, SuspendedThread};
@@ -29,8 +30,7 @@ impl State {
         let on_disk =
             Vec::from_iter(on_disk.filter(|&it| self.may_run_on(it) && !self.is_held_on_disk(it)));
         let mut unplaced = self.waiting_jobs();
-        unplaced
-            .retain(|(_, job)| self.jobs[job].unplaceable.is_some() && !self.is_held_on_disk(*job));
+        unplaced.retain(|(_, job)| self.jobs[job].lacks_room && !self.is_held_on_disk(*job));
         let is_stranded = self.nodes.values().any(|node| self.strands_threads(node));
         if !is_short
             && !is_stranded
@@ -68,9 +68,9 @@ impl State {
         for (_, id) in unplaced {
             let threads = self.directory.tally(id).map_or(0, |tally| tally.unplaced);
             let bytes = threads * self.jobs[&id].submission.job.birth_bytes;
-            // The ledger has counted them already.
-            snapshot.free_bytes += bytes as i64;
-            self.job_in(&mut snapshot, id).unborn_bytes = bytes;
+            let job = self.job_in(&mut snapshot, id);
+            (job.unborn_threads, job.unborn_bytes) = (threads, bytes);
+            job.may_start_in_part = !self.is_placed_whole(id);
         }
         unhoused.into_iter().for_each(|job| self.job_in(&mut snapshot, job).is_unhoused = true);
         on_disk.into_iter().for_each(|job| self.add_suspended(&mut snapshot, job));
@@ -141,8 +141,18 @@ impl State {
             is_open: node.is_usable() && is_heard && !self.shunned.contains_key(&id),
             has_orders: node.last_ordered >= node.heard_at,
         });
-        for load in node.report.jobs.iter().filter(|it| it.threads > 0 && self.is_running(it.job)) {
-            self.add_load(snapshot, at, load, is_heard);
+        // A node's own reserve covers its first workers.
+        let loads = || node.report.jobs.iter().filter(|it| it.threads > 0);
+        let charged_bytes: u64 =
+            node.report.jobs.iter().map(|it| it.memory_bytes + it.mail_room_bytes).sum();
+        let overhead_bytes = node.report.memory.used_bytes.saturating_sub(charged_bytes);
+        let workers = loads().filter(|it| it.memory_bytes > 0).count() as u64;
+        let worker_bytes = (overhead_bytes / workers.max(1)).min(WORKER_BYTES);
+        for load in loads().filter(|it| self.is_running(it.job)) {
+            // Threads that have yet to start have no worker, and suspending them would free nothing.
+            let has_started = load.memory_bytes > 0;
+            let each_bytes = u64::from(has_started) * worker_bytes / load.threads;
+            self.add_load(snapshot, at, load, each_bytes, is_heard && has_started);
         }
         for &shortage in node.report.memory.shortages.iter().filter(|it| self.is_running(it.job)) {
             let job = self.job_in(snapshot, shortage.job);
@@ -157,16 +167,25 @@ impl State {
         }
     }
 
-    fn add_load(&self, snapshot: &mut Snapshot, node: usize, load: &JobLoad, is_heard: bool) {
+    fn add_load(
+        &self,
+        snapshot: &mut Snapshot,
+        node: usize,
+        load: &JobLoad,
+        worker_bytes: u64,
+        is_heard: bool,
+    ) {
         let mail_bytes = load.mail_room_bytes / load.threads;
         let can_be_saved = self.can_be_saved(load);
         let suspending_bytes = load.suspending.bytes + load.suspending.threads * mail_bytes;
-        snapshot.nodes[node].suspending_bytes += u64::from(can_be_saved) * suspending_bytes;
+        snapshot.nodes[node].suspending_bytes +=
+            u64::from(can_be_saved) * (suspending_bytes + load.suspending.threads * worker_bytes);
         snapshot.nodes[node].free_bytes -= load.resuming_bytes as i64;
         let mut threads = load.threads - load.suspending.threads;
         let mut bytes = load.memory_bytes + load.mail_room_bytes - suspending_bytes;
         let job = self.job_in(snapshot, load.job);
         job.resident_bytes += bytes + load.resuming_bytes;
+        job.worker_bytes += threads * worker_bytes;
         job.may_suspend &= can_be_saved;
         let is_idle = load.activity.runnable < IDLE_CPUS && load.restoring_threads == 0;
         job.is_idle &= is_idle;
@@ -181,6 +200,7 @@ impl State {
             thread,
             threads,
             each_bytes,
+            worker_bytes,
             is_idle,
         };
         for large in &load.notable {

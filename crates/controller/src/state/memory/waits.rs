@@ -66,6 +66,10 @@ pub(in crate::state) fn describe(awaited: Awaited) -> &'static str {
              memory; it goes on when some of that mail is received, or after `tidewater tenant set NAME \
              --max-memory SIZE`"
         }
+        Awaited::Quota => {
+            "waits for quota that its tenant's other jobs hold; it goes on when they end (see `tidewater \
+             jobs`), or after `tidewater tenant set NAME --max-memory SIZE`"
+        }
         Awaited::Nodes => "waits for nodes that are down; see `tidewater nodes`",
         Awaited::Jobs => {
             "waits because the cluster's memory is full; it goes on when other jobs end or are suspended \

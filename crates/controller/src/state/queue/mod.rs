@@ -29,11 +29,18 @@ pub(super) struct Queue {
     /// Each tenant's jobs that wait only for room, by the serials of their submissions. None is empty.
     ready: BTreeMap<TenantId, BTreeSet<(u64, JobId)>>,
     waits: BTreeMap<JobId, Wait>,
-    /// What the ledger last said to the job of each tenant that it has turned down, and when to ask again.
-    refusals: BTreeMap<TenantId, (JobId, String, Duration)>,
+    refusals: BTreeMap<(TenantId, JobId), Refusal>,
     next_recall: Duration,
     next_pass: Duration,
     rested_at: Duration,
+}
+
+/// What the ledger last said to a job that it has turned down.
+struct Refusal {
+    why: String,
+    retry_at: Duration,
+    /// It has been told that no room will be made for it, so smaller jobs may ask for some.
+    was_turned_away: bool,
 }
 
 impl Queue {
@@ -68,10 +75,10 @@ impl State {
         } else {
             ready.remove(&place);
             self.queue.waits.remove(&id);
+            self.queue.refusals.remove(&(tenant, id));
         }
         if ready.is_empty() {
             self.queue.ready.remove(&tenant);
-            self.queue.refusals.remove(&tenant);
         }
         self.queue.look_soon();
     }
@@ -82,7 +89,9 @@ impl State {
             return;
         }
         let began = clock::now();
-        let plan = self.queue_snapshot().plan(MOST_STARTS);
+        let (snapshot, set_aside) = self.queue_snapshot();
+        let plan = snapshot.plan(MOST_STARTS);
+        self.queue.waits.extend(set_aside);
         let planned = clock::now();
         self.queue.rested_at = self.now + PERIOD.min((planned - began) * TIME_DIVISOR);
         self.queue.next_pass = self.now + PERIOD;
@@ -100,11 +109,21 @@ impl State {
             }
         }
         let is_recall_due = self.now >= self.queue.next_recall;
+        let mut turned_away = BTreeMap::new();
         for (id, wait) in plan.waits {
-            let tenant = self.jobs[&id].submission.job.tenant;
+            let Some(submission) = self.jobs.get(&id).map(|it| &it.submission) else { continue };
+            let (tenant, bytes) = (submission.job.tenant, submission.need().bytes);
+            let may_ask =
+                !stuck.contains(&tenant) && turned_away.get(&tenant).is_none_or(|&it| bytes < it);
             match wait {
                 // To ask is to have borrowers suspended, if the job is within its tenant's share.
-                Wait::Memory if stuck.insert(tenant) => _ = self.try_to_start(id),
+                Wait::Memory if may_ask => {
+                    self.try_to_start(id);
+                    match self.queue.refusals.get(&(tenant, id)) {
+                        Some(it) if it.was_turned_away => _ = turned_away.insert(tenant, bytes),
+                        _ => _ = stuck.insert(tenant),
+                    }
+                }
                 Wait::Quota if is_recall_due && stuck.insert(tenant) => {
                     self.queue.next_recall = self.now + RECALL_EVERY;
                     self.ledger.recall(tenant);
@@ -118,10 +137,11 @@ impl State {
     fn try_to_start(&mut self, id: JobId) -> bool {
         let job = &self.jobs[&id].submission.job;
         let (tenant, ranks, birth_bytes) = (job.tenant, job.spec.ranks, job.birth_bytes);
-        let refusal = self.queue.refusals.get(&tenant);
-        if refusal.is_some_and(|&(of, _, retry_at)| of == id && self.now < retry_at) {
+        let refusal = self.queue.refusals.get(&(tenant, id));
+        if refusal.is_some_and(|it| self.now < it.retry_at) {
             return false;
         }
+        let mut was_turned_away = refusal.is_some_and(|it| it.was_turned_away);
         let task = self.next_task(id);
         let runner = task.map_or(id, |(_, runner)| runner);
         let (why, pause) = match self.ledger.admit(runner, tenant, ranks, birth_bytes, self.now) {
@@ -129,15 +149,18 @@ impl State {
                 (format!("it {}", super::memory::describe(awaited)), Duration::ZERO)
             }
             Grant::Refused(reason) => {
+                was_turned_away = true;
                 (format!("it waits for other jobs to end: {reason}"), RECALL_EVERY)
             }
             Grant::Granted(_) => {
-                self.queue.refusals.remove(&tenant);
+                self.queue.refusals.remove(&(tenant, id));
                 self.start_queued(id, task);
                 return true;
             }
         };
-        self.queue.refusals.insert(tenant, (id, why, self.now + pause));
+        self.queue
+            .refusals
+            .insert((tenant, id), Refusal { why, retry_at: self.now + pause, was_turned_away });
         false
     }
 
@@ -158,7 +181,9 @@ impl State {
 
     /// A job of this tenant has ended, so what the ledger has refused may fit now.
     pub(super) fn note_room(&mut self, tenant: TenantId) {
-        self.queue.refusals.entry(tenant).and_modify(|(.., retry_at)| *retry_at = Duration::ZERO);
+        let refusals =
+            self.queue.refusals.range_mut((tenant, JobId(0))..=(tenant, JobId(u64::MAX)));
+        refusals.for_each(|(_, it)| it.retry_at = Duration::ZERO);
         self.queue.look_soon();
     }
 
@@ -166,7 +191,7 @@ impl State {
     pub(super) fn why_queued(&self, id: JobId) -> String {
         let job = &self.jobs[&id];
         let name = &job.submission.tenant_name;
-        let refusal = self.queue.refusals.get(&job.submission.job.tenant).filter(|it| it.0 == id);
+        let refusal = self.queue.refusals.get(&(job.submission.job.tenant, id));
         if job.history.is_suspended {
             return format!("it is suspended, and goes on after `tidewater resume {id}`");
         } else if let Some(other) = job.history.after.first() {
@@ -178,7 +203,7 @@ impl State {
         }
         match (self.queue.waits.get(&id), refusal) {
             (Some(Wait::LargerQuota | Wait::LargerCluster), _) => (self.why_it_never_fits(&job.submission))
-                .unwrap_or_else(|| "it waits for nodes that are down; see `tidewater nodes`".into()),
+                .unwrap_or_else(|| "it waits for nodes that are down or drained; see `tidewater nodes`".into()),
             (Some(Wait::Cpus), _) => format!("it waits for CPUs, which tenant {name}'s earlier tasks fill"),
             (Some(Wait::Quota), _) => format!(
                 "it waits for room in tenant {name}'s quota; it starts when other jobs end, or after \
@@ -190,10 +215,11 @@ impl State {
             }
             (Some(Wait::Behind(other)), _) => {
                 let is_own = self.can_see(Scope::Tenant(job.submission.job.tenant), *other);
-                let other = if is_own { format!("job {other}") } else { "another tenant's job".into() };
+                let other = self.reference(*other).filter(|_| is_own);
+                let other = other.map_or("another tenant's job".into(), |it| format!("job {it}"));
                 format!("it waits behind {other}, for which quota and memory are being kept")
             }
-            (None, Some((_, why, _))) => why.clone(),
+            (None, Some(refusal)) => refusal.why.clone(),
             (None, None) => format!("it waits for its turn among tenant {name}'s queued jobs"),
         }
     }

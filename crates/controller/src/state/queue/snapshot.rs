@@ -1,12 +1,12 @@
 //! Puts together what waits in the queue, and what the jobs that have left it hold and want.
 
 use crate::state::job_views::Load;
-use crate::state::{JobState, State};
+use crate::state::{JobState, Node, State};
 use std::collections::BTreeSet;
 use std::time::Duration;
-use tidewater_model::{Amount, TenantId};
-use tidewater_protocol::reservation::Class;
-use tidewater_scheduler::queue::{Snapshot, Tenant, Waiter};
+use tidewater_model::{Amount, JobId, TenantId};
+use tidewater_protocol::directory::Tally;
+use tidewater_scheduler::queue::{Short, Sizes, Snapshot, Tenant, Wait, Waiter};
 
 /// So many of a tenant's jobs are looked at. The rest wait their turn.
 const DEPTH: usize = 100;
@@ -18,63 +18,105 @@ const SHORT_TASK_CPUS: f64 = 1.0 / 8.0;
 const LEAST_CPUS: f64 = 1.0 / 16.0;
 
 impl State {
-    pub(super) fn queue_snapshot(&self) -> Snapshot {
+    /// Also returns the jobs that it has set aside, because they would not fit even alone.
+    pub(super) fn queue_snapshot(&self) -> (Snapshot, Vec<(JobId, Wait)>) {
         let usable = self.nodes.values().filter(|node| node.is_usable());
-        let pool_bytes = self.ledger.pool_bytes();
+        let (pool_bytes, sizes) = (self.ledger.pool_bytes(), self.node_sizes(Node::is_usable));
         let mut snapshot = Snapshot {
             pool_bytes,
-            free_bytes: (pool_bytes + self.releasable(None).bytes)
-                .saturating_sub(self.ledger.taken_bytes()),
+            free_bytes: self.ledger.soon_free_bytes(),
             cpus: usable.map(|node| node.member.spec.cpus.ceil()).sum(),
             ..Snapshot::default()
         };
-        let (loads, mut short) = (self.loads(|_| true), BTreeSet::new());
+        let (loads, mut short_arrays) = (self.loads(|_| true), BTreeSet::new());
         for (id, tally) in self.directory.jobs() {
             let job = &self.jobs[&id];
-            let (Some(start), of) = (job.history.start, job.submission.job.tenant) else {
-                continue;
-            };
+            let (of, load) =
+                (job.submission.job.tenant, loads.get(&id).copied().unwrap_or_default());
             let tenant = snapshot.tenants.entry(of).or_insert_with(|| self.queueing_tenant(of));
-            let load = loads.get(&id).copied().unwrap_or_default();
-            let born = self.entries_of(id, *tally).born;
-            let mut held = Amount { bytes: born.bytes.max(load.memory_bytes), ..born };
+            let since = job.history.start.map_or(job.submission.serial, |it| it.serial);
+            if tenant.short.is_none_or(|it| since < it.since)
+                && let Some(spare_bytes) = self.spare_beside(job, *tally, load, &sizes)
+            {
+                tenant.short = Some(Short { job: id, since, spare_bytes });
+            }
+            let held = self.ledger.held_by(id);
+            let mut growth_bytes = self.ledger.awaited_quota_bytes(id).unwrap_or(0);
             if let Some(task) = job.submission.job.task.filter(|_| !job.history.is_suspended) {
                 let array = &self.jobs[&task.array];
-                let growth = Amount::bytes(expected_bytes(array, tenant)) - held;
-                tenant.left -= growth;
-                held += growth;
+                growth_bytes =
+                    growth_bytes.max(expected_bytes(array, tenant).saturating_sub(held.bytes));
                 tenant.task_cpus += wanted_cpus(array, job, load);
                 // More tasks would only take the memory that these wait for.
                 let lacks_room = tally.unplaced + tally.suspended > 0
                     || load.is_cramped
                     || self.ledger.awaited(id, self.now).is_some();
-                short.extend(lacks_room.then_some(task.array));
+                short_arrays.extend(lacks_room.then_some(task.array));
             }
-            tenant.started.push((start.serial, held));
+            let growth = Amount::bytes(growth_bytes);
+            tenant.left -= growth;
+            tenant.started.extend(job.history.start.map(|_| (since, held + growth)));
         }
+        let mut set_aside = Vec::new();
         for (&of, ready) in &self.queue.ready {
             let tenant = snapshot.tenants.entry(of).or_insert_with(|| self.queueing_tenant(of));
-            let ready = ready.iter().filter(|(_, id)| !short.contains(id)).take(DEPTH);
-            tenant.waiting = ready.map(|(_, id)| waiter(&self.jobs[id], tenant)).collect();
+            for &(_, id) in ready.iter().filter(|(_, id)| !short_arrays.contains(id)) {
+                let job = &self.jobs[&id];
+                let need = job.submission.need();
+                if tenant.waiting.len() == DEPTH {
+                    break;
+                } else if !need.fits_in(tenant.quota) {
+                    set_aside.push((id, Wait::LargerQuota));
+                } else if need.bytes > pool_bytes
+                    || need.threads > sizes.places(&job.submission.job)
+                {
+                    set_aside.push((id, Wait::LargerCluster));
+                } else {
+                    tenant.waiting.push_back(waiter(job, tenant));
+                }
+            }
         }
-        snapshot
+        (snapshot, set_aside)
+    }
+
+    /// What others may hold, if this job waits for memory and the usable nodes could give it all that it wants.
+    fn spare_beside(
+        &self,
+        state: &JobState,
+        tally: Tally,
+        load: Load,
+        sizes: &Sizes,
+    ) -> Option<u64> {
+        let job = &state.submission.job;
+        let unhoused = self.directory.unhoused(job.id).map(|(_, bytes)| bytes).max();
+        let is_short =
+            state.lacks_room || load.short_bytes + tally.suspended > 0 || unhoused.is_some();
+        if !is_short || self.is_held_on_disk(job.id) {
+            return None;
+        }
+        let next = self.directory.suspended(job.id).next().and_then(|(_, it)| it.on_disk());
+        let largest = next.map(|it| it.room_bytes).max(unhoused).unwrap_or(0);
+        let each_bytes = largest.max(load.largest_short_bytes).max(job.birth_bytes).max(1);
+        let more_bytes = load.short_bytes.max(unhoused.unwrap_or(0));
+        let all_bytes = self.ledger.held_by(job.id).bytes.saturating_add(more_bytes);
+        // Threads that have been born can take turns, so one place will do for them.
+        let (threads, is_unborn) =
+            ((all_bytes / each_bytes).max(1), tally.unplaced == tally.living);
+        sizes.spare_bytes(job.cpu, if is_unborn { threads } else { 1 }, each_bytes)?;
+        let on_nodes_bytes = sizes.spare_bytes(job.cpu, threads, each_bytes).unwrap_or(0);
+        Some(self.ledger.pool_bytes().checked_sub(all_bytes)?.min(on_nodes_bytes))
     }
 
     fn queueing_tenant(&self, id: TenantId) -> Tenant {
-        let tenant = &self.tenants[&id];
+        let (tenant, ledger) = (&self.tenants[&id], &self.ledger);
+        let taken = ledger.held(id) - ledger.releasable(Some(id)) + ledger.kept(id, None);
         Tenant {
             weight: tenant.weight,
             quota: tenant.quota(),
-            left: tenant.quota() - (self.ledger.held(id) - self.releasable(Some(id))),
-            resident_bytes: self.ledger.resident_bytes(id),
+            left: tenant.quota() - taken,
+            resident_bytes: ledger.resident_bytes(id),
             ..Tenant::default()
         }
-    }
-
-    /// What the ledger would reclaim for a new job.
-    fn releasable(&self, tenant: Option<TenantId>) -> Amount {
-        let usage = self.ledger.usage(tenant);
-        usage[Class::Spare] + usage[Class::InTransit] + usage[Class::Peak]
     }
 }
 
@@ -90,11 +132,12 @@ fn waiter(job: &JobState, tenant: &Tenant) -> Waiter {
     }
 }
 
-/// A task that outgrew the quota would fail, so each is taken to be like the largest that has ended.
+/// Tasks that outgrew the quota together could block one another, so each is taken to be like the largest so far.
 fn expected_bytes(array: &JobState, tenant: &Tenant) -> u64 {
+    let seen_bytes = array.tasks.as_ref().map_or(0, |it| it.largest_bytes);
     match tenant.quota.bytes {
         u64::MAX => 0,
-        quota_bytes => array.account.meter.peak_bytes.min(quota_bytes),
+        quota_bytes => array.account.meter.peak_bytes.max(seen_bytes).min(quota_bytes),
     }
 }
 
