@@ -4,10 +4,10 @@
 
 **Found by.** An independent tester of ordinary programs.
 
-**Cause.** A process could have 4,096 shared mappings.
+**Cause.** The list of shared mappings was not charged, so it had a low limit of its own, and no notice.
 
-**Fix.** It can have Linux's 65,530, and a notice names that limit.
+**Fix.** Each entry is charged to the thread, at a fork too, so the only limit left is Linux's. The limits on descriptors, open files, epoll watches and locked ranges have notices and are in the manual.
 
 **Test.** `tests/cases/programs/lock-4097-is-out-of-memory.py`.
 
-**Cost.** Their list is in the record, and is searched from end to end.
+**Cost.** 256 bytes of quota for each mapping. The list is searched from end to end.

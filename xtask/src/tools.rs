@@ -30,6 +30,8 @@ const PACKAGES: &[(&str, &str)] = &[
     ("/usr/lib/python3/dist-packages/numpy/__init__.py", "python3-numpy"),
     ("/usr/lib/python3/dist-packages/psutil/__init__.py", "python3-psutil"),
     ("/usr/lib/python3/dist-packages/six.py", "python3-six"),
+    ("/usr/lib/python3/dist-packages/matplotlib/__init__.py", "python3-matplotlib"),
+    ("/usr/lib/python3/dist-packages/sklearn/__init__.py", "python3-sklearn"),
 ];
 
 /// As root on Debian or its kin, installs whichever are missing.

@@ -19,16 +19,27 @@ pub enum BadAddress {
 
 impl Space {
     pub fn block_mut(&mut self, block: &Block) -> &mut [u8] {
-        // SAFETY: a block stays mapped and writable until `free_block` consumes it, and the thread
+        self.lift_guards(block.addresses(), libc::PROT_WRITE);
+        // SAFETY: a block stays mapped until `free_block` consumes it, its guards were lifted, and the thread
         // cannot run while `self` is borrowed.
         unsafe { slice::from_raw_parts_mut(block.0.start as *mut u8, block.len() as usize) }
+    }
+
+    /// Points to `len` bytes from `offset` in a block, which can be used in that way until the thread runs.
+    fn part_of(&mut self, block: &Block, offset: u64, len: u64, need: i32) -> *mut u8 {
+        assert!(offset <= block.len() && len <= block.len() - offset);
+        let start = block.0.start + offset;
+        self.lift_guards(start..start + len, need);
+        start as *mut u8
     }
 
     /// A hash of the pages at these addresses in a block. Which of its zeros have been touched makes no difference.
     pub fn fingerprint(&mut self, block: &Block, part: Range<u64>) -> u64 {
         const ZEROS: [u8; PAGE_BYTES as usize] = [0; _];
         let pages = touched_parts(part).into_iter().flat_map(|it| it.step_by(ZEROS.len()));
-        let bytes = &*self.block_mut(block);
+        let start = self.part_of(block, 0, block.len(), libc::PROT_READ);
+        // SAFETY: it is readable, and the thread cannot run while `self` is borrowed.
+        let bytes = unsafe { slice::from_raw_parts(start, block.len() as usize) };
         pages
             .map(|at| (at, &bytes[(at - block.0.start) as usize..][..ZEROS.len()]))
             .filter(|(_, page)| **page != ZEROS)
@@ -43,7 +54,7 @@ impl Space {
         address: u64,
         len: u64,
     ) -> Result<(), BadAddress> {
-        let source = self.block_mut(block)[offset as usize..][..len as usize].as_ptr();
+        let source = self.part_of(block, offset, len, libc::PROT_READ);
         let target = self.bytes_mut(address, len)?;
         // SAFETY: both were checked.
         unsafe { ptr::copy(source, target.as_mut_ptr(), target.len()) };
@@ -59,9 +70,9 @@ impl Space {
         len: u64,
     ) -> Result<(), BadAddress> {
         let source = self.bytes(address, len)?.as_ptr();
-        let target = &mut self.block_mut(block)[offset as usize..][..len as usize];
+        let target = self.part_of(block, offset, len, libc::PROT_WRITE);
         // SAFETY: both were checked.
-        unsafe { ptr::copy(source, target.as_mut_ptr(), target.len()) };
+        unsafe { ptr::copy(source, target, len as usize) };
         Ok(())
     }
 
@@ -117,6 +128,7 @@ impl Space {
                 .shared
                 .iter()
                 .any(|it| it.start <= range.start && range.end <= it.end)
+                && self.guarding.wanted.allows(&range, need)
     }
 
     fn check(&self, address: u64, len: u64, need: i32) -> Result<(), BadAddress> {

@@ -130,6 +130,13 @@ impl Space {
         self.layout.families.shared = ranges;
     }
 
+    /// As [`Self::set_shared`], for a part that the worker itself hands to a call which reads it.
+    pub fn lend(&mut self, range: Range<u64>) {
+        self.set_guards(Default::default());
+        self.lift_guards(range.clone(), libc::PROT_READ);
+        self.set_shared(vec![range]);
+    }
+
     /// Keeps just these addresses for the current family. Each must be free, or its own already.
     pub fn reserve(&mut self, wanted: PageSet) {
         let layout = &mut self.layout;
@@ -269,6 +276,7 @@ impl Space {
     pub fn join_blocks(&mut self, blocks: Vec<Block>, room: Range<u64>) -> io::Result<Block> {
         let (mut place, joined) = (room.start, self.take_block(room)?);
         for block in blocks {
+            self.lift_guards(block.addresses(), libc::PROT_WRITE);
             self.backing.transfer(block.0.clone(), place)?;
             place += block.len();
             self.free_block(block)?;

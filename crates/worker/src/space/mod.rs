@@ -9,6 +9,7 @@ mod bytes;
 mod families;
 mod fixed;
 mod gaps;
+mod guards;
 mod promotion;
 mod regions;
 mod tables;
@@ -18,6 +19,7 @@ pub use backing::Backing;
 pub use bytes::BadAddress;
 pub use families::{Family, SavedFamilies, Snapshot};
 pub use fixed::FixedRange;
+pub use guards::Guards;
 pub use regions::Access;
 pub use windows::Window;
 
@@ -85,6 +87,7 @@ pub struct Space {
     missing: Missing,
     tables: Tables,
     promotion: Promotion,
+    guarding: guards::Guarding,
     /// A list of the regions that are windows, if there are any.
     windows: Option<Arc<[Window]>>,
 }
@@ -113,8 +116,9 @@ impl Space {
     }
 
     fn assemble(files: &'static JobFiles, layout: Layout, backing: Backing) -> Self {
-        let (missing, tables, promotion, windows) = Default::default();
-        let mut this = Self { files, layout, backing, missing, tables, promotion, windows };
+        let (missing, tables, promotion, guarding, windows) = Default::default();
+        let mut this =
+            Self { files, layout, backing, missing, tables, promotion, guarding, windows };
         this.list_windows();
         this
     }
@@ -193,7 +197,7 @@ impl Space {
 
     /// Frees everything, for good.
     pub fn clear(&mut self) {
-        (self.layout, self.windows) = Default::default();
+        (self.layout, self.windows, self.guarding) = Default::default();
         self.backing.keep_only(&[]);
     }
 
@@ -207,7 +211,7 @@ impl Space {
 
     /// About how many of the process's mappings it takes.
     pub fn mappings(&mut self) -> u64 {
-        self.layout.mappings(self.files)
+        self.layout.mappings(self.files) + self.guarding.wanted.splits()
     }
 
     pub fn image_base(&self) -> u64 {
@@ -373,6 +377,7 @@ impl Space {
     }
 
     pub fn free_block(&mut self, block: Block) -> io::Result<()> {
+        self.lift_guards(block.addresses(), libc::PROT_WRITE);
         self.layout.used_bytes -= block.len();
         self.layout.gaps.give(block.0.clone());
         self.backing.discard(block.0)

@@ -477,7 +477,11 @@ impl Thread {
     fn try_next(&mut self, fx: &mut Effects) -> Outcome<bool> {
         match self.state.next.clone() {
             _ if self.is_parked() => return Err(Stop::Blocked),
-            Next::Resume => return Ok(true),
+            Next::Resume => {
+                self.refresh_views(fx)?;
+                self.space.apply_guards()?;
+                return Ok(true);
+            }
             Next::AwaitPage(address) => {
                 self.load_remote_page(address)?;
                 self.state.next = Next::Resume;

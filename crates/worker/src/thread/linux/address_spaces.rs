@@ -78,7 +78,10 @@ impl Thread {
         let AddressSpaces { running: parent, made, .. } = &mut self.system.address_spaces;
         parent.snapshot = Some(self.space.copy_out(room)?);
         *made += 1;
-        self.system.additions.copies.inherit(parent.id, *made);
+        let additions = &mut self.system.additions;
+        additions.copies.inherit(parent.id, *made);
+        additions.private_views.all.inherit(parent.id, *made);
+        additions.guards.extend(additions.guards.get(&parent.id).cloned().map(|it| (*made, it)));
         let child = AddressSpace {
             id: *made,
             family: parent.family,
@@ -167,6 +170,8 @@ impl Thread {
         self.note_own_peak();
         self.space.vacate()?;
         self.forget_copies(&(0..u64::MAX));
+        self.system.additions.guards.remove(&self.system.address_spaces.running.id);
+        self.space.set_guards(Default::default());
         if self.system.address_spaces.relatives().next().is_none() {
             self.space.unmap(0..u64::MAX)?;
             self.space.reserve(Default::default());

@@ -1,7 +1,7 @@
 //! What `stat` and its kin tell of a file.
 
 use super::file_times::Time;
-use super::folders::PathArg;
+use super::folders::{PathArg, REMOVED};
 use super::objects::Object;
 use super::tree::Node;
 use super::{USER_ID, fail, machine::keep_user};
@@ -122,6 +122,7 @@ impl Thread {
         let mode = self.permissions(node).map_or(mode, |shown| mode & libc::S_IFMT | shown).into();
         let links = match node {
             Node::Written(_) if self.behaves_as(Behaviour::V2) => self.modes.names(node),
+            Node::Folder(path) if path.ends_with(REMOVED) => 0,
             _ => self.modes.names(node).max(1),
         };
         let device = match node {
@@ -160,6 +161,13 @@ impl Thread {
             Node::Input(_) if mode & libc::W_OK != 0 => fail(libc::EACCES),
             node @ (Node::Input(_) | Node::Written(_))
                 if mode & libc::X_OK != 0 && !self.may_execute(&node) =>
+            {
+                fail(libc::EACCES)
+            }
+            node @ Node::Object(_)
+                if mode & libc::X_OK != 0
+                    && !self.may_execute(&node)
+                    && self.behaves_as(Behaviour::V3) =>
             {
                 fail(libc::EACCES)
             }

@@ -61,7 +61,9 @@ impl Thread {
             watches.iter().position(|it| (it.descriptor, it.file) == (watch.descriptor, file));
         match (operation, place) {
             (EPOLL_CTL_ADD, Some(_)) => return fail(libc::EEXIST),
-            (EPOLL_CTL_ADD, None) if count >= MOST_WATCHES => return fail(libc::ENOSPC),
+            (EPOLL_CTL_ADD, None) if count >= MOST_WATCHES => {
+                return self.too_many(MOST_WATCHES, "epoll watches", libc::ENOSPC);
+            }
             (EPOLL_CTL_ADD, None) => watches.push(watch),
             (EPOLL_CTL_MOD, Some(at)) => watches[at] = watch,
             (EPOLL_CTL_DEL, Some(at)) => drop(watches.remove(at)),

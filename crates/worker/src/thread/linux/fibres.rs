@@ -204,20 +204,19 @@ impl Fibres {
     }
 
     /// Whether nothing but mail, or the running fibre, can give another anything to do.
-    pub(super) fn others_need_mail(&self) -> bool {
+    pub(super) fn others_need_mail(&self, spins: impl Fn(&Fibre) -> bool) -> bool {
         self.expiry_ns.is_none()
             && self.others.iter().all(|(fibre, _)| match fibre.wait {
                 Some(wait) => wait.until_ns.is_none(),
-                None => fibre.has_looked_in_vain && !fibre.is_cancelled(),
+                None => spins(fibre) || fibre.has_looked_in_vain && !fibre.is_cancelled(),
             })
     }
 
-    /// When a timer or another process next needs the turn. It is 0 if one of those is ready.
-    pub(super) fn next_need_ns(&self) -> Option<u64> {
-        let others = self
-            .all()
-            .filter(|it| it.task.process != self.running.task.process && !it.has_looked_in_vain);
+    /// When a timer, or one of the other fibres that `counts`, next needs the turn. It is 0 if one is ready.
+    pub(super) fn next_need_ns(&self, counts: impl Fn(&Fibre) -> bool) -> Option<u64> {
+        let others = self.others.iter().map(|(fibre, _)| fibre);
         others
+            .filter(|it| counts(it) && !it.has_looked_in_vain)
             .filter_map(|it| it.wait.map_or(Some(0), |wait| wait.until_ns))
             .chain(self.expiry_ns)
             .min()
@@ -445,6 +444,7 @@ impl Thread {
         (running.is_cut_short, running.has_looked_in_vain, running.has_timed_out) =
             Default::default();
         running.task.free_calls = 0;
+        self.system.additions.spinners.remove(&running.number);
         let forfeited = running.task.busy_turns.wrapping_mul(CALLS_STRIDE) % CALLS_PER_TURN;
         (fibres.leaving, fibres.calls, self.state.next) = (None, forfeited, Next::BeginTurn);
         self.count_stores_to_files();

@@ -2,7 +2,7 @@
 //!
 //! Invariant: such a copy never differs from its file, since any call that could make it differ is refused.
 
-use super::shared_mappings::overlap;
+use super::{shared_mappings::overlap, tree::Node};
 use crate::thread::{Outcome, Thread};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -14,8 +14,20 @@ pub(super) struct Copies(Vec<FileCopy>);
 pub(super) struct FileCopy {
     pub address_space: u64,
     pub range: Range<u64>,
-    pub file: u64,
+    pub node: Node,
     pub offset: u64,
+    pub was_writable: bool,
+}
+
+impl FileCopy {
+    fn part(&self, range: &Range<u64>) -> Option<Self> {
+        let range = self.range.start.max(range.start)..self.range.end.min(range.end);
+        (!range.is_empty()).then(|| Self {
+            offset: self.offset + (range.start - self.range.start),
+            range,
+            ..self.clone()
+        })
+    }
 }
 
 impl Copies {
@@ -30,24 +42,33 @@ impl Copies {
         self.0.extend(inherited);
     }
 
-    pub fn unmap(&mut self, address_space: u64, gone: &Range<u64>) {
+    /// Returns the parts that are gone.
+    pub fn unmap(&mut self, address_space: u64, gone: &Range<u64>) -> Vec<FileCopy> {
         let is_meant =
             |it: &mut FileCopy| it.address_space == address_space && overlap(&it.range, gone);
-        for old in Vec::from_iter(self.0.extract_if(.., is_meant)) {
-            let rests = [old.range.start..gone.start, gone.end..old.range.end];
-            for range in rests.into_iter().filter(|it| !it.is_empty()) {
-                self.add(FileCopy {
-                    offset: old.offset + (range.start - old.range.start),
-                    range,
-                    ..old
-                });
-            }
+        let touched = Vec::from_iter(self.0.extract_if(.., is_meant));
+        for rest in [0..gone.start, gone.end..u64::MAX] {
+            self.0.extend(touched.iter().filter_map(|it| it.part(&rest)));
         }
+        touched.iter().filter_map(|it| it.part(gone)).collect()
     }
 
-    fn show(&self, file: u64, part: &Range<u64>) -> bool {
-        let mut copies = self.0.iter().filter(|it| it.file == file);
-        copies.any(|it| overlap(&(it.offset..it.offset + (it.range.end - it.range.start)), part))
+    pub fn within(&self, address_space: u64, range: Range<u64>) -> impl Iterator<Item = FileCopy> {
+        let own = self.0.iter().filter(move |it| it.address_space == address_space);
+        own.filter_map(move |it| it.part(&range))
+    }
+
+    /// The parts that show this part of the file.
+    pub fn showing(&self, file: u64, part: Range<u64>) -> impl Iterator<Item = FileCopy> {
+        self.0.iter().filter(move |it| it.node == Node::Written(file)).filter_map(move |it| {
+            let address =
+                |offset: u64| it.range.start.saturating_add(offset.saturating_sub(it.offset));
+            it.part(&(address(part.start)..address(part.end)))
+        })
+    }
+
+    pub fn show(&self, file: u64, part: &Range<u64>) -> bool {
+        self.showing(file, part.clone()).next().is_some()
     }
 }
 
@@ -63,7 +84,9 @@ impl Thread {
 
     /// The running process has unmapped these addresses.
     pub(super) fn forget_copies(&mut self, range: &Range<u64>) {
-        self.system.additions.copies.unmap(self.system.address_spaces.running.id, range);
+        let id = self.system.address_spaces.running.id;
+        self.system.additions.copies.unmap(id, range);
+        self.system.additions.private_views.unmap(id, range);
     }
 
     pub(super) fn refuse_stale_copy<T>(&mut self) -> Outcome<T> {
@@ -76,7 +99,13 @@ impl Thread {
 #[test]
 fn a_copy_shows_only_what_some_process_still_has_mapped() {
     let mut copies = Copies::default();
-    copies.add(FileCopy { address_space: 0, range: 100..130, file: 7, offset: 10 });
+    copies.add(FileCopy {
+        address_space: 0,
+        range: 100..130,
+        node: Node::Written(7),
+        offset: 10,
+        was_writable: false,
+    });
     copies.unmap(0, &(110..120));
     copies.inherit(0, 1);
     copies.unmap(0, &(0..u64::MAX));

@@ -2,6 +2,7 @@
 
 use super::fail;
 use super::locks::Owner;
+use super::objects::Object;
 use super::processes::Member;
 use super::socket_pairs::Socket;
 use super::tree::{self, Node};
@@ -131,15 +132,16 @@ impl Descriptors {
 
 impl Thread {
     /// The lowest from `from` on.
-    pub(super) fn free_descriptor(&self, from: u32) -> Outcome<u32> {
-        let descriptors = &self.state.process.descriptors;
+    pub(super) fn free_descriptor(&mut self, from: u32) -> Outcome<u32> {
+        let (descriptors, limit) = (&self.state.process.descriptors, self.descriptor_limit());
         if descriptors.open.len() >= MOST_OPEN_FILES {
-            return fail(libc::ENFILE);
+            return self.too_many(MOST_OPEN_FILES, "open files in all processes", libc::ENFILE);
         }
-        let mut allowed = from..self.descriptor_limit();
-        allowed
-            .find(|number| !descriptors.numbers.contains_key(number))
-            .ok_or(Stop::Errno(libc::EMFILE))
+        match (from..limit).find(|number| !descriptors.numbers.contains_key(number)) {
+            Some(number) => Ok(number),
+            None if limit < MOST_DESCRIPTORS => fail(libc::EMFILE),
+            None => self.too_many(limit as usize, "descriptors", libc::EMFILE),
+        }
     }
 
     /// The key that each of its numbers leads to.
@@ -231,7 +233,9 @@ impl Thread {
         let (process, spaces) = (&self.state.process, &self.system.address_spaces);
         let is_nameless = match node {
             Node::Written(file) => (process.tree.contents.get(file)).is_some_and(|it| {
-                !it.named && !it.blocks.iter().any(|block| spaces.has_mapped(block))
+                !it.named
+                    && !self.system.additions.private_views.all.show(*file, &(0..u64::MAX))
+                    && !it.blocks.iter().any(|block| spaces.has_mapped(block))
             }),
             Node::Object(_) => self.modes.names(node) == 0,
             _ => false,
@@ -344,6 +348,7 @@ impl Thread {
                     if self.space.bytes(address, 4)? == [0; 4] { 0 } else { libc::O_NONBLOCK };
                 self.open_file(descriptor)?.flags = flags & !libc::O_NONBLOCK | flag;
             }
+            libc::FIONREAD if self.is_event_source(&node) => return fail(libc::ENOTTY),
             libc::FIONREAD => {
                 let unread_bytes = match self.pipe_of(descriptor) {
                     Ok(id) => self.pipe(id).unread_bytes(),
@@ -354,10 +359,18 @@ impl Thread {
                     {
                         self.pipe(id).unread_bytes()
                     }
+                    Err(_)
+                        if self.behaves_as(Behaviour::V3)
+                            && matches!(node, Node::Written(_) | Node::Input(_)) =>
+                    {
+                        self.node_len(&node).wrapping_sub(position)
+                    }
                     Err(_) => self.node_len(&node).saturating_sub(position),
                 };
-                self.space
-                    .put(address, &i32::try_from(unread_bytes).unwrap_or(i32::MAX).to_le_bytes())?;
+                self.space.put(
+                    address,
+                    &i32::try_from(unread_bytes as i64).unwrap_or(i32::MAX).to_le_bytes(),
+                )?;
             }
             _ => return fail(libc::ENOTTY),
         }
@@ -366,7 +379,9 @@ impl Thread {
 
     pub(super) fn lseek(&mut self, descriptor: u64, offset: i64, whence: i32) -> Outcome {
         let node = self.usable_file(descriptor)?.node.clone();
-        if self.is_pipe(&node) {
+        if self.is_event_source(&node) {
+            return Ok(0);
+        } else if self.is_pipe(&node) {
             return fail(libc::ESPIPE);
         }
         let (len, knows_holes) = (self.node_len(&node), self.behaves_as(Behaviour::V2));
@@ -387,6 +402,13 @@ impl Thread {
             .filter(|&to| to >> 63 == 0)
             .ok_or(Stop::Errno(libc::EINVAL))?;
         Ok(*position)
+    }
+
+    /// Whether it is an object that carries no stream of bytes. Before [`Behaviour::V3`], all passed for pipes.
+    fn is_event_source(&self, node: &Node) -> bool {
+        let Node::Object(id) = *node else { return false };
+        !matches!(self.system.objects.get(id), Object::Pipe(_) | Object::Socket(_))
+            && self.behaves_as(Behaviour::V3)
     }
 
     /// Whether it has no position.

@@ -13,6 +13,8 @@ pub(super) type PathArg = (u64, u64);
 
 /// Bounds a whole path too, however it was reached, so that any file can be delivered.
 pub(super) const LONGEST_PATH_BYTES: usize = Stream::LONGEST_NAME_BYTES;
+/// Ends the path of a folder that was removed while it was open or current. No name can have it.
+pub(super) const REMOVED: char = '\0';
 const LONGEST_PART_BYTES: usize = 255;
 const CHANGING_AN_INPUT: &str = "changing an input in place, or appending to one,";
 /// Names are in the record, which is not charged.
@@ -52,6 +54,9 @@ impl Thread {
         }
         let asked = self.read_path(path.1)?;
         if flags & libc::O_CREAT != 0 && asked.ends_with('/') {
+            if self.behaves_as(Behaviour::V3) {
+                self.check_parent(path)?;
+            }
             return fail(libc::EISDIR);
         }
         let path = self.resolve_from(
@@ -80,7 +85,11 @@ impl Thread {
             Ok(Node::Link { .. }) if !has(libc::O_PATH) && !has(libc::O_DIRECTORY) => {
                 return fail(libc::ELOOP);
             }
-            Ok(Node::Folder(_)) if writes => return fail(libc::EISDIR),
+            Ok(Node::Folder(_))
+                if writes || truncates || has(libc::O_CREAT) && self.behaves_as(Behaviour::V3) =>
+            {
+                return fail(libc::EISDIR);
+            }
             Ok(folder @ Node::Folder(_)) => folder,
             Ok(_) if has(libc::O_DIRECTORY) => return fail(libc::ENOTDIR),
             // The thread's own file then hides the input, as when a case's folder has old results.
@@ -297,7 +306,7 @@ impl Thread {
 
     pub(super) fn rename(&mut self, from: PathArg, to: PathArg, fx: &mut Effects) -> Outcome {
         let must_be_folder = self.read_path(to.1)?.ends_with('/');
-        let (from, to) = (self.name_to_move(from)?, self.name_to_move(to)?);
+        let (from, to) = self.names_to_move(from, to, 0)?;
         let is_folder = matches!(self.find(&from)?, Node::Folder(_));
         if !self.state.process.tree.made.contains_key(&from) {
             return self.unsupported("renaming an input", libc::EACCES);
@@ -337,6 +346,8 @@ impl Thread {
         match self.lookup(path, 0)? {
             Node::Written(file) => self.set_len(file, len, fx),
             Node::Input(_) => self.unsupported(CHANGING_AN_INPUT, libc::EACCES),
+            Node::Folder(_) if self.behaves_as(Behaviour::V3) => fail(libc::EISDIR),
+            _ if self.behaves_as(Behaviour::V3) => fail(libc::EINVAL),
             _ => fail(libc::EACCES),
         }
     }
@@ -351,7 +362,9 @@ impl Thread {
 
     pub(super) fn getcwd(&mut self, into: u64, capacity: u64) -> Outcome {
         let path = format!("{}\0", self.state.process.tree.current_folder);
-        if path.len() as u64 > capacity {
+        if self.state.process.tree.current_folder.ends_with(REMOVED) {
+            return fail(libc::ENOENT);
+        } else if path.len() as u64 > capacity {
             return fail(libc::ERANGE);
         }
         self.space.put(into, path.as_bytes())?;
@@ -384,7 +397,12 @@ impl Thread {
                 }
                 self.free_if_unreachable(&node, fx)?;
             }
-            Some(node) => self.forget_attributes(&node),
+            Some(node) => {
+                self.forget_attributes(&node);
+                if matches!(node, Node::Folder(_)) && self.behaves_as(Behaviour::V3) {
+                    self.move_name(path, &format!("{path}{REMOVED}"));
+                }
+            }
             None => {}
         }
         Ok(0)
@@ -463,6 +481,9 @@ impl Thread {
     }
 
     pub(super) fn follow(&mut self, path: &str) -> Outcome<Node> {
+        if path.ends_with(REMOVED) {
+            return Ok(Node::Folder(path.into()));
+        }
         let Some(descriptor) = self.linked_descriptor(path) else {
             return self.node_behind(path).cloned().map_or_else(|| self.find(path), Ok);
         };
@@ -511,12 +532,19 @@ impl Thread {
         path: &str,
         follows_last: bool,
     ) -> Outcome<String> {
+        let mut folders = Vec::new();
         let real = self.state.process.tree.real_path(
             folder,
             path,
             follows_last,
             &self.program.files.inputs,
+            &mut folders,
         );
+        for folder in
+            folders.iter().filter(|it| self.behaves_as(Behaviour::V3) && !it.ends_with(REMOVED))
+        {
+            let Node::Folder(_) = self.find(folder)? else { return fail(libc::ENOTDIR) };
+        }
         let real = real.ok_or(Stop::Errno(libc::ELOOP))?;
         if follows_last
             && real.ends_with("/exe")

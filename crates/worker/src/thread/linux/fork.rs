@@ -43,7 +43,8 @@ impl Thread {
         }
         self.require(0, u64::MAX)?;
         let copied_bytes = if has(CLONE_VM) { 0 } else { self.space.snapshot_bytes() };
-        self.afford(OVERHEAD_BYTES + copied_bytes, fx)?;
+        let listed_bytes = self.bytes_to_list(self.system.address_spaces.running.shared.len());
+        self.afford(OVERHEAD_BYTES + copied_bytes + listed_bytes, fx)?;
         let room = (!has(CLONE_VM)).then(|| self.find_room(copied_bytes, fx)).transpose()?;
 
         self.space.add_overhead(OVERHEAD_BYTES as i64);

@@ -97,6 +97,13 @@ impl Thread {
         Ok(())
     }
 
+    /// Signals the running fibre, for what its call has tried.
+    pub(super) fn raise(&mut self, signal: i32) {
+        let (process, fibre) = (self.task().process, self.state.process.fibres.running.number);
+        let fields = [self.id_and_user(process), 0];
+        self.send_signal(process, Some(fibre), Info { signal, code: libc::SI_USER, fields });
+    }
+
     /// Without a `fibre`, it is for the first of the process's that waits for it or does not block it.
     pub(super) fn send_signal(&mut self, process: u32, fibre: Option<u32>, info: Info) {
         let (signal, life) = (info.signal, self.system.processes.get_mut(process).life);

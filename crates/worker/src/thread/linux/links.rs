@@ -1,6 +1,6 @@
 //! Further names for a thread's own files: hard links, symbolic links and FIFOs.
 
-use super::folders::{LONGEST_PATH_BYTES, PathArg};
+use super::folders::{LONGEST_PATH_BYTES, PathArg, REMOVED};
 use super::{fail, objects::Object, tree::Node};
 use crate::thread::{Outcome, Thread};
 use libc::{AT_EMPTY_PATH, AT_SYMLINK_FOLLOW, AT_SYMLINK_NOFOLLOW};
@@ -63,6 +63,9 @@ impl Thread {
         match flags {
             0 => {}
             libc::RENAME_EXCHANGE => return self.exchange_names(from, to, fx),
+            libc::RENAME_NOREPLACE if self.behaves_as(Behaviour::V3) => {
+                _ = self.names_to_move(from, to, flags)?
+            }
             libc::RENAME_NOREPLACE if self.lookup(to, AT_SYMLINK_NOFOLLOW).is_err() => {}
             libc::RENAME_NOREPLACE => {
                 return self.lookup(from, AT_SYMLINK_NOFOLLOW).and(fail(libc::EEXIST));
@@ -75,7 +78,7 @@ impl Thread {
     fn exchange_names(&mut self, one: PathArg, other: PathArg, fx: &mut Effects) -> Outcome {
         /// No path has two slashes together.
         const ASIDE: &str = "//";
-        let (one, other) = (self.name_to_move(one)?, self.name_to_move(other)?);
+        let (one, other) = self.names_to_move(one, other, libc::RENAME_EXCHANGE)?;
         for (path, second) in [(&one, &other), (&other, &one)] {
             self.find(path)?;
             self.record_files_in(path, fx)?;
@@ -136,12 +139,45 @@ impl Thread {
         }
     }
 
-    /// Either side of a renaming.
-    pub(super) fn name_to_move(&mut self, path: PathArg) -> Outcome<String> {
-        let real = self.name_to_remove(path)?;
-        match self.read_path(path.1)?.trim_end_matches('/').rsplit('/').next() {
-            Some("." | "..") if self.behaves_as(Behaviour::V3) => fail(libc::EBUSY),
-            _ => Ok(real),
+    /// Checks that all but the last part of the path leads to a folder. Says whether that part is `.` or `..`.
+    pub(super) fn check_parent(&mut self, path: PathArg) -> Outcome<bool> {
+        let given = self.read_path(path.1)?;
+        let bare = given.trim_end_matches('/');
+        let (parent, last) = bare.rsplit_once('/').unwrap_or((".", bare));
+        let parent =
+            self.resolve_from(path.0, if parent.is_empty() { "/" } else { parent }, true)?;
+        match self.follow(&parent)? {
+            Node::Folder(_) => Ok(matches!(last, "." | "..")),
+            _ => fail(libc::ENOTDIR),
+        }
+    }
+
+    /// The absolute paths of a renaming, after the checks that Linux makes first, in its order.
+    pub(super) fn names_to_move(
+        &mut self,
+        from: PathArg,
+        to: PathArg,
+        flags: u32,
+    ) -> Outcome<(String, String)> {
+        if !self.behaves_as(Behaviour::V3) {
+            return Ok((self.resolve(from, false)?, self.resolve(to, false)?));
+        }
+        let (keeps, exchanges) = (flags == libc::RENAME_NOREPLACE, flags == libc::RENAME_EXCHANGE);
+        match (self.check_parent(from)?, self.check_parent(to)?) {
+            (false, false) => {}
+            (false, true) if keeps => return fail(libc::EEXIST),
+            _ => return fail(libc::EBUSY),
+        }
+        let ((from, has_slash), (to, needs_folder)) =
+            (self.resolve_name(from)?, self.resolve_name(to)?);
+        let is_folder = |node| matches!(node, Node::Folder(_));
+        match (self.find(&from).map(is_folder)?, self.find(&to).map(is_folder).ok()) {
+            (_, Some(_)) if keeps => fail(libc::EEXIST),
+            (_, None) if exchanges || to.contains(REMOVED) => fail(libc::ENOENT),
+            _ if !exchanges && from.starts_with(&format!("{to}/")) => fail(libc::ENOTEMPTY),
+            (_, Some(false)) if exchanges && needs_folder => fail(libc::ENOTDIR),
+            (false, _) if has_slash || needs_folder && !exchanges => fail(libc::ENOTDIR),
+            _ => Ok((from, to)),
         }
     }
 

@@ -47,6 +47,9 @@ impl Thread {
         let (Node::Folder(folder), mut position) = (file.node.clone(), file.position) else {
             return fail(libc::ENOTDIR);
         };
+        if folder.ends_with(super::folders::REMOVED) {
+            return fail(libc::ENOENT);
+        }
         let names = [".".into(), "..".into()].into_iter().chain(self.list(&folder));
         let mut left: Vec<_> =
             names.map(|name| (place(&name), name)).filter(|entry| entry.0 > position).collect();

@@ -147,7 +147,7 @@ impl Thread {
                 let mut locks = self.system.locks.clone();
                 set_lock(&mut locks, wanted);
                 if locks.len() > MOST_RANGE_LOCKS {
-                    return fail(libc::ENOLCK);
+                    return self.too_many(MOST_RANGE_LOCKS, "locked ranges", libc::ENOLCK);
                 }
                 self.system.locks = locks;
                 self.state.process.fibres.wake_for_file_lock();

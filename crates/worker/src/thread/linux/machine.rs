@@ -1,7 +1,7 @@
 //! The machine that a thread believes it is on: one CPU, one name, and a repeatable source of
 //! randomness.
 
-use super::{USER_ID, fail, files::MOST_DESCRIPTORS};
+use super::{USER_ID, fail};
 use crate::thread::{Outcome, Thread};
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Behaviour, EXTENT_SPACE, PAGE_BYTES, ThreadId};
@@ -121,42 +121,6 @@ impl Thread {
             self.state.process.tree.contents.values().map(|it| it.capacity()).sum();
         let in_chunks = self.system.chunks.as_ref().map_or(0, |it| it.cache.stored_bytes());
         (total, total.saturating_sub(in_blocks + in_chunks))
-    }
-
-    /// The soft limit and the hard one.
-    pub(super) fn limits(&self, resource: u32) -> [u64; 2] {
-        match resource {
-            _ if let Some(set) = self.system.processes.running.settings.limits.get(&resource) => {
-                *set
-            }
-            libc::RLIMIT_STACK => {
-                [self.state.process.soft_stack_bytes, self.space.stack_room_bytes()]
-            }
-            libc::RLIMIT_NOFILE => [MOST_DESCRIPTORS.into(); 2],
-            libc::RLIMIT_CORE => [0; 2],
-            _ => [libc::RLIM_INFINITY; 2],
-        }
-    }
-
-    /// A limit that is lowered is shown, but only that on descriptors binds.
-    pub(super) fn prlimit(&mut self, id: u64, resource: u32, new: u64, old: u64) -> Outcome {
-        let (process, limits) = (self.find_process(id)?.number, self.limits(resource));
-        if resource > libc::RLIMIT_RTTIME {
-            return fail(libc::EINVAL);
-        } else if process != self.system.processes.running.number {
-            return self.unsupported("`prlimit` on another process", libc::EPERM);
-        } else if new != 0 {
-            let [soft, hard] = self.space.words(new)?;
-            // A program is refused only if it would count on more than there is.
-            let most = if resource == libc::RLIMIT_CORE { hard } else { limits[1] };
-            if soft > hard {
-                return fail(libc::EINVAL);
-            } else if soft > most {
-                return self.unsupported("raising a limit", libc::EPERM);
-            }
-            self.system.processes.running.settings.limits.insert(resource, [soft, hard.min(most)]);
-        }
-        self.put_if_wanted(old, &limits)
     }
 
     /// A niceness is shown, but changes nothing.

@@ -70,6 +70,9 @@ impl Thread {
             let now = self.fingerprint(file, &view.range);
             if std::mem::replace(&mut view.fingerprint, now) != now {
                 self.note_modified(Node::Written(file));
+                let start =
+                    self.contents(file).offset_of(view.range.start).expect("a mapped block stays");
+                self.outdate_views(file, start..start + (view.range.end - view.range.start));
             }
         }
         self.system.additions.views.0.insert(file, views);

@@ -4,7 +4,6 @@
 //! changes anything.
 
 use super::file_copies::FileCopy;
-use super::signals::Disposition;
 use super::{fail, tree::Node};
 use crate::space::Access;
 use crate::thread::{Outcome, Stop, Thread};
@@ -40,7 +39,7 @@ impl Thread {
             if !self.space.layout().is_free(&(old..new)) {
                 return Ok(heap.end);
             }
-            match self.afford(new - old, fx) {
+            match self.afford_mapping(new - old, fx) {
                 Err(Stop::Errno(_)) => return Ok(heap.end),
                 other => other?,
             }
@@ -106,7 +105,10 @@ impl Thread {
                 _ => None,
             };
             match mapped {
-                Some(address) => return Ok(address),
+                Some(address) => {
+                    self.guard_shared(address..address + len, access.protection);
+                    return Ok(address);
+                }
                 None => {
                     self.system.address_spaces.running.has_unshareable |=
                         is_shared && source == Node::Zero
@@ -141,13 +143,13 @@ impl Thread {
         }
         access.lasting = is_shared || source != Node::Zero;
         access.shares_file = is_shared && source != Node::Zero;
-        let charged_bytes = u64::from(access.charged) * len;
+        let (charged_bytes, is_window) = (u64::from(access.charged) * len, code.is_some());
         let range = if let Some(range) = self.mapping_in_hand() {
             range
         } else if fixed {
             self.clear_for_mapping(page_range(address, len)?, flags, charged_bytes, fx)?
         } else {
-            self.afford(charged_bytes, fx)?;
+            self.afford_mapping(charged_bytes, fx)?;
             self.find_room(len, fx)?
         };
         if source == Node::Zero {
@@ -166,20 +168,36 @@ impl Thread {
             self.read_node(&source, offset, range.start, len)?;
             self.space.protect(range.clone(), access)?;
         }
-        match source {
-            Node::Written(file) if is_shared && self.behaves_as(Behaviour::V3) => {
-                let (address_space, range) = (self.system.address_spaces.running.id, range.clone());
-                self.system.additions.copies.add(FileCopy {
-                    address_space,
-                    range,
-                    file,
-                    offset: offset.min(i64::MAX as u64),
-                });
-            }
-            Node::Written(file) => self.contents(file).was_mapped = true,
-            _ => {}
+        if source != Node::Zero && !is_window {
+            self.note_copy(source, offset, range.clone(), access);
         }
         Ok(range.start)
+    }
+
+    /// The file has been copied to `range`, from `offset` on.
+    fn note_copy(&mut self, node: Node, offset: u64, range: Range<u64>, access: Access) {
+        let offset = offset.min(i64::MAX as u64);
+        match node {
+            Node::Written(file) if !self.behaves_as(Behaviour::V3) => {
+                return self.contents(file).was_mapped = true;
+            }
+            _ if !self.behaves_as(Behaviour::V3) => return,
+            Node::Written(file)
+                if self.may_be_stored_to(file, offset..offset + (range.end - range.start)) =>
+            {
+                self.warn_of_stale_view()
+            }
+            _ => {}
+        }
+        let (address_space, additions) =
+            (self.system.address_spaces.running.id, &mut self.system.additions);
+        let was_writable = access.protection & libc::PROT_WRITE != 0;
+        let list = if access.shares_file {
+            &mut additions.copies
+        } else {
+            &mut additions.private_views.all
+        };
+        list.add(FileCopy { address_space, range, node, offset, was_writable });
     }
 
     /// Where the file lies among the inputs, if threads can share its pages as code.
@@ -201,12 +219,7 @@ impl Thread {
             return base <= range.start
                 && range.end <= base + end
                 && (!is_exact || layout.mapped_bytes(range.clone(), |it| !it.is_plain()) == 0);
-        } else if is_exact
-            && matches!(
-                self.state.process.signals.disposition(libc::SIGSEGV),
-                Disposition::Handle(_)
-            )
-        {
+        } else if is_exact && self.handles_faults() {
             // This is only a guess, and a program that handles faults could tell.
             return false;
         }
@@ -231,7 +244,7 @@ impl Thread {
             return fail(libc::EEXIST);
         }
         let freed_bytes = layout.mapped_bytes(range.clone(), |access| access.charged);
-        self.afford(charged_bytes.saturating_sub(freed_bytes), fx)?;
+        self.afford_mapping(charged_bytes.saturating_sub(freed_bytes), fx)?;
         self.space.unmap(range.clone())?;
         self.forget_copies(&range);
         Ok(range)
@@ -274,7 +287,7 @@ impl Thread {
         if !in_place && flags == 0 {
             return fail(libc::ENOMEM);
         }
-        self.afford(u64::from(access.charged) * (new.end - old.end), fx)?;
+        self.afford_mapping(u64::from(access.charged) * (new.end - old.end), fx)?;
         if in_place {
             self.space.map(old.end..new.end, access)?;
             return Ok(address);
@@ -307,8 +320,13 @@ impl Thread {
         match self.shared_mapping(&range) {
             Some(mapping) if access.charged && !mapping.may_write => return fail(libc::EACCES),
             _ if access.protection & libc::PROT_EXEC != 0 => {}
-            Some(mapping) if access.charged && self.behaves_as(Behaviour::V3) => {
-                return self.allow_stores(mapping.clone());
+            Some(mapping) if self.behaves_as(Behaviour::V3) => {
+                match access.charged {
+                    true => _ = self.allow_stores(mapping.clone())?,
+                    false => self.check_can_guard(&range, access.protection)?,
+                }
+                self.guard_shared(range, access.protection);
+                return Ok(0);
             }
             Some(_) => return Ok(0),
             None => {}
@@ -336,7 +354,11 @@ impl Thread {
         }
         let newly_charged =
             layout.mapped_bytes(range.clone(), |old| access.charged && !old.charged);
-        self.afford(newly_charged, fx)?;
+        self.afford_mapping(newly_charged, fx)?;
+        if access.charged {
+            let id = self.system.address_spaces.running.id;
+            self.system.additions.private_views.make_writable(id, &range);
+        }
         self.space.protect(range, access)?;
         Ok(0)
     }
@@ -346,6 +368,9 @@ impl Thread {
         match advice {
             // When a lazily freed page goes would differ from run to run, so it goes now.
             libc::MADV_DONTNEED | libc::MADV_FREE => {
+                if advice == libc::MADV_DONTNEED {
+                    self.reset_views(&range)?;
+                }
                 self.space.discard(range.clone())?;
                 if self.executable.is_none() {
                     self.reload_data(range)?;
@@ -364,7 +389,10 @@ impl Thread {
     pub(super) fn check_mapped(&self, address: u64, len: u64) -> Outcome {
         let range = address..address.saturating_add(len);
         let is_mapped = self.space.layout().mapped_bytes(range.clone(), |_| true) == len;
-        if is_mapped || self.space.allows(range, libc::PROT_READ) {
+        if is_mapped
+            || self.shared_mapping(&range).is_some()
+            || self.space.allows(range, libc::PROT_READ)
+        {
             Ok(0)
         } else {
             fail(libc::ENOMEM)

@@ -41,14 +41,17 @@ mod pipes;
 mod polling;
 mod prctl;
 mod preemption;
+mod private_views;
 mod proc_files;
 mod proc_folders;
 mod processes;
 mod receiving;
 mod remote_reads;
+mod resource_limits;
 mod robust_mutexes;
 mod runs;
 mod shared_mappings;
+mod shared_protection;
 mod signals;
 mod socket_pairs;
 mod spinning;
@@ -128,6 +131,13 @@ pub struct Additions {
     favour: preemption::Favour,
     /// A static program has checked its standard streams as Rust's runtime does, and has missed no file since.
     is_rust_starting: bool,
+    private_views: private_views::PrivateViews,
+    /// By address space.
+    guards: BTreeMap<u64, crate::space::Guards>,
+    /// What the lists of shared mappings are charged.
+    listed_bytes: u64,
+    /// The fibres whose last turns ended in a loop that only another can end.
+    spinners: BTreeSet<u32>,
 }
 
 /// What the kernel would keep for a lone process. The rest of several [`processes`] share some of it.
@@ -268,11 +278,20 @@ impl Thread {
     pub(super) fn restore_tasks(&mut self, tasks: Vec<Task>) {
         self.state.process.fibres.all_mut().zip(tasks).for_each(|(fibre, task)| fibre.task = task);
         self.note_next_expiry();
+        self.space.set_guards(self.guards().cloned().unwrap_or_default());
     }
 
     fn unsupported<T>(&mut self, what: &str, errno: i32) -> Outcome<T> {
         self.notice(what, || format!("{what} is not supported, and failed; see docs/PROGRAMS.md"));
         fail(errno)
+    }
+
+    /// Refuses a call that would pass one of the worker's own limits.
+    fn too_many<T>(&mut self, most: usize, what: &str, errno: i32) -> Outcome<T> {
+        match self.behaves_as(Behaviour::V3) {
+            true => self.unsupported(&format!("having over {most} {what}"), errno),
+            false => fail(errno),
+        }
     }
 
     /// Writes a result that the caller may have declined with a null pointer.

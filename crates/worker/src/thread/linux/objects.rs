@@ -74,14 +74,11 @@ impl Objects {
         self.all.entry(socket).and_modify(|(_, [_, writable])| *writable += edges);
     }
 
-    /// The socket that still has a pipe in common with this one. A pair's ids are neighbours.
-    pub fn peer_of(&self, id: u64, own: Socket) -> Option<u64> {
-        let feeds =
-            |from: Socket, to: Socket| from.outgoing.is_some() && from.outgoing == to.incoming;
-        self.all.range(id - 1..=id + 1).find_map(|(other, (object, _))| {
-            matches!(*object, Object::Socket(it) if feeds(it, own) || feeds(own, it))
-                .then_some(*other)
-        })
+    /// A pair's ids are neighbours, and those of its pipes keep them apart from any other's.
+    pub fn peer_of(&self, id: u64) -> Option<u64> {
+        [id - 1, id + 1]
+            .into_iter()
+            .find(|it| matches!(self.all.get(it), Some((Object::Socket(_), _))))
     }
 }
 

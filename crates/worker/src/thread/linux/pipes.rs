@@ -2,7 +2,6 @@
 //! saved and moved with it.
 
 use super::objects::{Object, READABLE, WRITABLE};
-use super::signals::Info;
 use super::transfers::{Buffer, limit, skip, total};
 use super::{fail, files::OpenFile, tree::Node};
 use crate::space::Block;
@@ -227,13 +226,7 @@ impl Thread {
 
     /// The running fibre has written where nobody reads.
     pub(super) fn break_pipe(&mut self) -> Outcome {
-        let (process, fibre) = (self.task().process, self.state.process.fibres.running.number);
-        let fields = [self.id_and_user(process), 0];
-        self.send_signal(
-            process,
-            Some(fibre),
-            Info { signal: libc::SIGPIPE, code: libc::SI_USER, fields },
-        );
+        self.raise(libc::SIGPIPE);
         self.call_progress().filter(|&written| written > 0).ok_or(Stop::Errno(libc::EPIPE))
     }
 

@@ -1,20 +1,20 @@
 //! Receives for a thread whose fibres take turns.
 //!
-//! Invariant: no receive waits while another fibre's turn has been cut short, or while another is
-//! ready in a thread that has ever been preempted. A wait holds up all
+//! Invariant: no receive waits while another fibre has anything to do. A wait holds up all
 //! fibres, and that one may have been about to send what the sender needs. So the receive only looks,
 //! which is logged. If nothing has come it gives way, and is made again in its fibre's next turn.
+//! Before [`Behaviour::V3`], a fibre of the same process counted only if its turn was cut short, or after a preemption.
 //!
 //! But a fibre that had to be preempted would keep the turn for a whole slice. So if only such fibres are ready,
 //! a receive's first look waits for as long as that would take.
 //!
-//! Nor does a receive wait past the time at which a timer or another process needs the turn. But one with
+//! Nor does a receive wait past the time at which a timer or another fibre needs the turn. But one with
 //! no timeout that has given way once waits for news, or a repeating timer would keep it from counting as blocked.
 //!
 //! Once every ready fibre has looked in vain, the last waits for news on any stream, and then they all
 //! look again. So their thread counts as blocked, and a sender that must get ahead of it can.
 
-use super::fibres::Leaving;
+use super::fibres::{Fibre, Leaving};
 use crate::cpu::Reg;
 use crate::thread::{Outcome, Thread, ready};
 use serde::{Deserialize, Serialize};
@@ -38,7 +38,31 @@ pub(super) struct Progress {
     has_stalled: bool,
 }
 
+/// What a receive must mind of the other fibres.
+struct Rivals {
+    is_one_delayed: bool,
+    need_ns: Option<u64>,
+    need_only_mail: bool,
+}
+
 impl Thread {
+    fn rivals(&self) -> Rivals {
+        let (fibres, is_v3) = (&self.state.process.fibres, self.behaves_as(Behaviour::V3));
+        let task = &fibres.running.task;
+        // Until the receive has given way once, a spinner has not seen what came before it.
+        let spins = |it: &Fibre| {
+            task.receive.has_looked && self.system.additions.spinners.contains(&it.number)
+        };
+        let counts = |it: &Fibre| if is_v3 { !spins(it) } else { it.task.process != task.process };
+        let need_ns = fibres.next_need_ns(counts);
+        let is_one_ready = is_v3 && need_ns.is_none() && fibres.has_rival_by(0);
+        Rivals {
+            is_one_delayed: fibres.is_one_delayed() || is_one_ready,
+            need_ns,
+            need_only_mail: fibres.others_need_mail(spins),
+        }
+    }
+
     /// If the call is to be made again, its caller never sees the result.
     pub(in crate::thread) fn find_message(
         &mut self,
@@ -47,8 +71,7 @@ impl Thread {
         timeout_ns: u64,
         fx: &mut Effects,
     ) -> Outcome<Result<Envelope, MailError>> {
-        let fibres = &self.state.process.fibres;
-        let (is_one_delayed, need_ns) = (fibres.is_one_delayed(), fibres.next_need_ns());
+        let Rivals { is_one_delayed, need_ns, need_only_mail } = self.rivals();
         let spare_time = match need_ns {
             Some(at_ns @ 1..) => {
                 let left = Duration::from_nanos(at_ns.saturating_sub(self.call_time_ns(fx)?));
@@ -72,7 +95,7 @@ impl Thread {
                     spare.min(Duration::from_nanos(left_ns))
                 })
             }
-            true if is_endless && self.state.process.fibres.others_need_mail() => Some(UNTIL_NEWS),
+            true if is_endless && need_only_mail => Some(UNTIL_NEWS),
             true if self.behaves_as(Behaviour::V2) && !self.task().receive.has_looked => {
                 Some(self.cost_of_giving_way().min(Duration::from_nanos(left_ns)))
             }

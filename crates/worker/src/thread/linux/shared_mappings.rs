@@ -6,15 +6,17 @@
 //! Invariant: a block is neither moved nor freed while any process has mapped a part of it.
 
 use super::address_spaces::AddressSpaces;
-use super::{fail, tree::Node};
+use super::tree::Node;
 use crate::space::Block;
 use crate::thread::{Outcome, Thread};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
-use tidewater_model::{Behaviour, PageSet};
+use tidewater_model::{Behaviour, PAGE_BYTES, PageSet};
 use tidewater_protocol::thread_io::Effects;
 
-/// For each process, as on Linux. They are in the record.
+/// What each takes of the worker's own memory and of the record, and is charged.
+const MAPPING_BYTES: u64 = 256;
+/// For each process, as on Linux.
 const MOST_MAPPINGS: usize = 65_530;
 const MOST_MAPPINGS_IN_V2: usize = 4096;
 /// A file's block goes where this much is free after it, if it can, so that a longer mapping need not move it.
@@ -56,7 +58,7 @@ impl Thread {
             self.make_resident(file, part.end, fx)?;
             return self.map_shared(Some(file), part, may_write, fx);
         } else if is_writable {
-            self.check_not_copied(file, part.clone())?;
+            self.check_can_store(file, part.clone())?;
         }
         self.gather_file(file, part.end, fx)?;
         let address = self.map_shared(Some(file), part.clone(), may_write, fx)?;
@@ -67,6 +69,13 @@ impl Thread {
         Ok(address)
     }
 
+    fn check_can_store(&mut self, file: u64, part: Range<u64>) -> Outcome<()> {
+        if self.system.additions.private_views.all.show(file, &part) {
+            self.warn_of_stale_view();
+        }
+        self.check_not_copied(file, part)
+    }
+
     /// Some of the mapping is being made writable.
     pub(super) fn allow_stores(
         &mut self,
@@ -74,7 +83,7 @@ impl Thread {
     ) -> Outcome {
         self.require(range.start, range.end - range.start)?;
         let offset = self.contents(file).offset_of(range.start).expect("a mapped block stays");
-        self.check_not_copied(file, offset..offset + (range.end - range.start))?;
+        self.check_can_store(file, offset..offset + (range.end - range.start))?;
         self.watch_for_stores(file, range);
         Ok(0)
     }
@@ -90,14 +99,12 @@ impl Thread {
     ) -> Outcome<Option<u64>> {
         self.require(0, u64::MAX)?;
         let count = self.system.address_spaces.running.shared.len();
-        if count >= MOST_MAPPINGS_IN_V2 && !self.behaves_as(Behaviour::V3) {
-            return fail(libc::ENOMEM);
-        } else if count >= MOST_MAPPINGS {
-            return self.unsupported(
-                &format!("having over {MOST_MAPPINGS} shared mappings"),
-                libc::ENOMEM,
-            );
+        let most = if self.behaves_as(Behaviour::V3) { MOST_MAPPINGS } else { MOST_MAPPINGS_IN_V2 };
+        if count >= most {
+            return self.too_many(most, "shared mappings", libc::ENOMEM);
         }
+        let entry_bytes = self.bytes_to_list(1);
+        self.afford(entry_bytes, fx)?;
         let blocks = file.map_or(&[][..], |file| &self.state.process.tree.contents[&file].blocks);
         // The blocks that `part` touches, and what they hold of the file.
         let (mut touched, mut held) = (0..0, 0..0);
@@ -132,7 +139,7 @@ impl Thread {
                 if last > 0 || !self.space.layout().is_gap(&room) {
                     return Ok(None);
                 }
-                self.afford(part.end.saturating_sub(held.end), fx)?;
+                self.afford(entry_bytes + part.end.saturating_sub(held.end), fx)?;
                 let parts =
                     self.contents(file).blocks.drain(touched.start + 1..touched.end).collect();
                 let joined = self.space.join_blocks(parts, room)?;
@@ -140,7 +147,7 @@ impl Thread {
                 file
             }
             _ => {
-                self.afford(part.end.saturating_sub(held.end), fx)?;
+                self.afford(entry_bytes + part.end.saturating_sub(held.end), fx)?;
                 let room = self.find_room(len, fx)?;
                 let roomy =
                     file.and_then(|_| self.space.layout().find_free(len + GROWING_ROOM_BYTES));
@@ -178,7 +185,7 @@ impl Thread {
         let shared = &mut self.system.address_spaces.running.shared;
         let mut touched = Vec::from_iter(shared.extract_if(.., |it| overlaps(it)));
         touched.sort_by_key(|it| it.range != range);
-        let mut left = PageSet::from_iter([range]);
+        let mut left = PageSet::from_iter([range.clone()]);
         for mapping in &touched {
             let own = PageSet::from_iter([mapping.range.clone()]);
             for rest in own.difference(&left).runs() {
@@ -186,6 +193,7 @@ impl Thread {
             }
             left.remove(&own);
         }
+        self.unguard_shared(range);
         self.list_shared_mappings();
         self.free_unmapped_files(touched, fx)
     }
@@ -207,6 +215,22 @@ impl Thread {
     pub(super) fn list_shared_mappings(&mut self) {
         let shared = &self.system.address_spaces.running.shared;
         self.space.set_shared(shared.iter().map(|it| it.range.clone()).collect());
+        self.space.set_guards(self.guards().cloned().unwrap_or_default());
+        let bytes = self.listed_bytes_with(0);
+        let before = std::mem::replace(&mut self.system.additions.listed_bytes, bytes);
+        self.space.add_overhead(bytes as i64 - before as i64);
+    }
+
+    /// What so many more mappings would add to the charge.
+    pub(super) fn bytes_to_list(&self, more: usize) -> u64 {
+        self.listed_bytes_with(more).saturating_sub(self.system.additions.listed_bytes)
+    }
+
+    fn listed_bytes_with(&self, more: usize) -> u64 {
+        let count =
+            self.system.address_spaces.all().map(|it| it.shared.len()).sum::<usize>() + more;
+        let bytes = count as u64 * MAPPING_BYTES / PAGE_BYTES * PAGE_BYTES;
+        if self.behaves_as(Behaviour::V3) { bytes } else { 0 }
     }
 
     /// The process has begun a call or ended its turn. A replay has made its stores only once it gets here.

@@ -17,6 +17,11 @@ pub const SIGNAL_COUNT: i32 = 64;
 pub const UNBLOCKABLE: u64 = bit(libc::SIGKILL) | bit(libc::SIGSTOP);
 pub const STOPPING: u64 =
     bit(libc::SIGSTOP) | bit(libc::SIGTSTP) | bit(libc::SIGTTIN) | bit(libc::SIGTTOU);
+const FAULTS: u64 = bit(libc::SIGSEGV)
+    | bit(libc::SIGBUS)
+    | bit(libc::SIGILL)
+    | bit(libc::SIGTRAP)
+    | bit(libc::SIGFPE);
 const HARMLESS: u64 =
     bit(libc::SIGCHLD) | bit(libc::SIGCONT) | bit(libc::SIGURG) | bit(libc::SIGWINCH);
 
@@ -205,9 +210,14 @@ impl Thread {
         self.pending().fold(0, |set, info| set | bit(info.signal))
     }
 
-    /// The lowest of the set that is pending for the running fibre.
+    /// The one of the set that the running fibre takes next: its own before its process's, faults first, and then the lowest.
     pub(super) fn first_signal(&self, set: u64) -> Option<Info> {
-        self.pending().filter(|it| set & bit(it.signal) != 0).min_by_key(|it| it.signal).copied()
+        let own_count = self.state.process.fibres.running.task.pending.len();
+        let is_v3 = self.behaves_as(Behaviour::V3);
+        let meant = self.pending().enumerate().filter(|(_, it)| set & bit(it.signal) != 0);
+        let rank =
+            |nth, signal| (is_v3.then_some((nth >= own_count, bit(signal) & FAULTS == 0)), signal);
+        meant.min_by_key(|&(nth, it)| rank(nth, it.signal)).map(|(_, it)| *it)
     }
 
     pub(super) fn take_signal(&mut self, set: u64) -> Option<Info> {

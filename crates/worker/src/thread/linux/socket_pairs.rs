@@ -96,7 +96,9 @@ impl Thread {
         buffers: Vec<Buffer>,
         fx: &mut Effects,
     ) -> Outcome {
-        if self.behaves_as(Behaviour::V3)
+        if self.behaves_as(Behaviour::V3) && !self.pipe(pipe).has_readers() {
+            return self.break_pipe();
+        } else if self.behaves_as(Behaviour::V3)
             && self.pipe(pipe).free_bytes() < total(&buffers)
             && self.pipe(pipe).capacity() < CAPACITY_BYTES.into()
         {
@@ -120,14 +122,14 @@ impl Thread {
     }
 
     pub(super) fn shutdown(&mut self, descriptor: u64, how: i32, fx: &mut Effects) -> Outcome {
-        let (id, socket) = self.socket_of(descriptor)?;
+        let (id, _) = self.socket_of(descriptor)?;
         if !(libc::SHUT_RD..=libc::SHUT_RDWR).contains(&how) {
             return fail(libc::EINVAL);
         } else if !self.behaves_as(Behaviour::V3) {
             return self.shut_socket(id, how, fx).and(Ok(0));
         }
         // To stop reading is to stop the peer's writing. What that has sent can still be read.
-        let peer = self.system.objects.peer_of(id, socket);
+        let peer = self.system.objects.peer_of(id);
         if let Some(peer) = peer.filter(|_| how != libc::SHUT_WR) {
             self.shut_socket(peer, libc::SHUT_WR, fx)?;
         }
@@ -141,7 +143,7 @@ impl Thread {
     /// Does nothing to any other kind of object.
     pub(super) fn close_socket(&mut self, id: u64, fx: &mut Effects) -> Outcome<()> {
         if let Object::Socket(socket) = *self.system.objects.get(id)
-            && let Some(peer) = self.system.objects.peer_of(id, socket)
+            && let Some(peer) = self.system.objects.peer_of(id)
             && self.behaves_as(Behaviour::V3)
         {
             if socket.incoming.is_some_and(|pipe| self.pipe(pipe).unread_bytes() > 0) {

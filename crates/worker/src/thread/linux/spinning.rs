@@ -134,6 +134,12 @@ impl Thread {
     }
 
     pub(in crate::thread) fn on_spin(&mut self) -> Next {
+        if self.behaves_as(tidewater_model::Behaviour::V3) {
+            let (fibres, spinners) =
+                (&self.state.process.fibres, &mut self.system.additions.spinners);
+            let living = fibres.all().map(|it| it.number).filter(|it| spinners.contains(it));
+            *spinners = living.chain([fibres.running.number]).collect();
+        }
         self.give_way();
         Next::Switch
     }

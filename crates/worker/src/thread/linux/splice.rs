@@ -25,7 +25,7 @@ impl Thread {
         [to, from, offset_at, len, ..]: Args,
         fx: &mut Effects,
     ) -> Outcome {
-        let (from, to) = self.sides([from, offset_at, to, 0])?;
+        let (from, to) = self.sides([from, offset_at, to, 0], libc::EINVAL)?;
         if self.is_pipe(&from.file.node) {
             fail(libc::EINVAL)
         } else {
@@ -38,7 +38,8 @@ impl Thread {
         [a, b, c, d, len, flags]: Args,
         fx: &mut Effects,
     ) -> Outcome {
-        let (from, to) = self.sides([a, b, c, d])?;
+        let errno = if self.behaves_as(Behaviour::V3) { libc::EBADF } else { libc::EINVAL };
+        let (from, to) = self.sides([a, b, c, d], errno)?;
         match (&from.file.node, &to.file.node) {
             (Node::Written(one), Node::Written(other)) if flags as u32 == 0 && one != other => {
                 self.copy_between(from, to, len, fx)
@@ -68,7 +69,10 @@ impl Thread {
             None => {
                 let source = self.offset_of(&from)?.unwrap_or(from.file.position);
                 let target = self.offset_of(&to)?.unwrap_or(to.file.position);
-                let len = len.min(self.contents(file).len.saturating_sub(source));
+                let len = match len.min(self.contents(file).len.saturating_sub(source)) {
+                    0 => 0,
+                    len => len.min(self.room_in_file(target)?),
+                };
                 if source.abs_diff(target) < len { fail(libc::EINVAL)? } else { len }
             }
         };
@@ -79,7 +83,7 @@ impl Thread {
     }
 
     pub(super) fn splice(&mut self, [a, b, c, d, len, flags]: Args, fx: &mut Effects) -> Outcome {
-        let (mut from, mut to) = self.sides([a, b, c, d])?;
+        let (mut from, mut to) = self.sides([a, b, c, d], libc::EINVAL)?;
         if from.file.node == to.file.node
             || !self.is_pipe(&from.file.node) && !self.is_pipe(&to.file.node)
         {
@@ -114,6 +118,7 @@ impl Thread {
     fn sides(
         &mut self,
         [from, from_offset_at, to, to_offset_at]: [u64; 4],
+        errno_for_appending: i32,
     ) -> Outcome<(Side, Side)> {
         let mut side = |descriptor, offset_at, wrong_access| {
             let file = self.usable_file(descriptor)?.clone();
@@ -125,7 +130,7 @@ impl Thread {
         };
         let (from, to) =
             (side(from, from_offset_at, libc::O_WRONLY)?, side(to, to_offset_at, libc::O_RDONLY)?);
-        if to.file.flags & libc::O_APPEND == 0 { Ok((from, to)) } else { fail(libc::EINVAL) }
+        if to.file.flags & libc::O_APPEND == 0 { Ok((from, to)) } else { fail(errno_for_appending) }
     }
 
     fn copy_between(&mut self, from: Side, to: Side, len: u64, fx: &mut Effects) -> Outcome {
@@ -166,7 +171,7 @@ impl Thread {
         };
         let write = |this: &mut Self, source: Range<u64>, fx: &mut Effects| {
             let piece = [source.start, (source.end - source.start).min(most_bytes).min(free_bytes)];
-            this.space.set_shared(vec![source]);
+            this.space.lend(source);
             let written = this.write(to.descriptor, vec![piece], to_offset, fx);
             this.list_shared_mappings();
             written

@@ -50,6 +50,17 @@ impl Thread {
         }
     }
 
+    fn check_offset(&mut self, descriptor: u64, at: Option<u64>) -> Outcome<()> {
+        let Some(at) = at else { return Ok(()) };
+        self.check_unsigned(at)?;
+        let node = self.usable_file(descriptor)?.node.clone();
+        if self.is_pipe(&node) && self.behaves_as(Behaviour::V3) {
+            fail(libc::ESPIPE)
+        } else {
+            Ok(())
+        }
+    }
+
     /// Files are memory, so there is nothing to do but check the call.
     pub(super) fn advise_on_file(
         &mut self,
@@ -71,7 +82,7 @@ impl Thread {
         at: Option<u64>,
         fx: &mut Effects,
     ) -> Outcome {
-        self.check_unsigned(at.unwrap_or(0))?;
+        self.check_offset(descriptor, at)?;
         let file = self.usable_file(descriptor)?;
         if file.flags & libc::O_ACCMODE == libc::O_WRONLY {
             return fail(libc::EBADF);
@@ -179,7 +190,7 @@ impl Thread {
         at: Option<u64>,
         fx: &mut Effects,
     ) -> Outcome {
-        self.check_unsigned(at.unwrap_or(0))?;
+        self.check_offset(descriptor, at)?;
         let open = self.usable_file(descriptor)?;
         let (flags, position) = (open.flags, open.position);
         match open.node {
@@ -197,7 +208,7 @@ impl Thread {
                 };
                 let done =
                     self.write_file(file, start, limit(buffers, LARGEST_TRANSFER_BYTES), fx)?;
-                if at.is_none() {
+                if at.is_none() && (done > 0 || !self.behaves_as(Behaviour::V3)) {
                     self.open_file(descriptor)?.position = start + done;
                 }
                 Ok(done)
@@ -231,21 +242,23 @@ impl Thread {
         fx: &mut Effects,
     ) -> Outcome {
         buffers.iter().try_for_each(|&[address, len]| self.space.bytes(address, len).map(drop))?;
+        let buffers = match total(&buffers) {
+            _ if !self.behaves_as(Behaviour::V3) => buffers,
+            0 => return Ok(0),
+            _ => limit(buffers, self.room_in_file(start)?),
+        };
         let end = start.saturating_add(total(&buffers));
-        if end == start && self.behaves_as(Behaviour::V3) {
-            return Ok(0);
-        }
         self.check_not_copied(file, start..end)?;
         if end > start && end <= LARGEST_FILE_BYTES && self.is_large(file, end) {
             self.begin_chunks(file, fx)?;
             let done = self.transfer(file, start, buffers, true, fx).map_err(as_no_space)?;
-            self.warn_if_mapped(file);
+            self.outdate_views(file, start..end);
             self.note_modified(Node::Written(file));
             return Ok(done);
         } else if end > self.contents(file).len && end > start {
             self.resize(file, end, fx)?;
         }
-        self.warn_if_mapped(file);
+        self.outdate_views(file, start..end);
         let mut offset = start;
         for [mut address, len] in buffers {
             for (block, piece) in
@@ -261,20 +274,13 @@ impl Thread {
         Ok(end - start)
     }
 
-    fn warn_if_mapped(&mut self, file: u64) {
-        if self.contents(file).was_mapped {
-            self.notice("mapped", || {
-                "it changes a file that it has mapped; a mapping is a copy, and does not change"
-                    .into()
-            });
-        }
-    }
-
     pub(super) fn set_len(&mut self, file: u64, len: u64, fx: &mut Effects) -> Outcome {
         let old_len = self.contents(file).len;
         if self.check_unsigned(len)? < old_len {
             self.check_not_copied(file, len..old_len)?;
-            self.warn_if_mapped(file);
+            self.outdate_views(file, len..old_len);
+        } else if len > old_len {
+            self.room_in_file(len - 1)?;
         }
         self.resize(file, len, fx)?;
         self.note_modified(Node::Written(file));
@@ -312,6 +318,9 @@ impl Thread {
             (Node::Written(file), PUNCH_HOLE) => {
                 self.check_not_copied(file, start..end)?;
                 self.fill_with_zeros(file, start..end, fx)?;
+                if self.behaves_as(Behaviour::V3) {
+                    self.outdate_views(file, start..end);
+                }
                 self.extend_file(descriptor, 0, fx)
             }
             (Node::Written(_), _) => fail(libc::EOPNOTSUPP),

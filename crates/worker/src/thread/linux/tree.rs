@@ -20,6 +20,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use tidewater_model::image::{Entry, MOST_LINKS};
 
+/// Bounds the work for a path that was made to be slow.
+const MOST_CHECKED_FOLDERS: usize = 256;
 pub const JOB_FOLDER: &str = "/job/";
 pub const PROGRAM_PATH: &str = "/proc/self/exe";
 pub const SCRATCH_FOLDER: &str = "/tmp/";
@@ -176,15 +178,17 @@ impl Tree {
     }
 
     /// The absolute path that `path` means in `folder`, with no link before its last part. If
-    /// `follows_last`, that is none either. `None` if links go round in a circle.
+    /// `follows_last`, that is none either. `None` if links go round in a circle. Adds to `folders` the
+    /// paths that must be ones, since a `.`, a `..` or a last slash follows them after a link.
     pub fn real_path(
         &self,
         folder: &str,
         path: &str,
         follows_last: bool,
         inputs: &Inputs,
+        folders: &mut Vec<String>,
     ) -> Option<String> {
-        follow_links(folder, path, follows_last, |real| match self.made.get(real) {
+        follow_links(folder, path, follows_last, folders, |real| match self.made.get(real) {
             Some(Node::Link { target, .. }) => Some(target),
             Some(_) => None,
             None => match inputs.tree.get(real) {
@@ -319,6 +323,7 @@ fn follow_links<'a>(
     folder: &'a str,
     path: &'a str,
     follows_last: bool,
+    folders: &mut Vec<String>,
     link_at: impl Fn(&str) -> Option<&'a str>,
 ) -> Option<String> {
     let start = if path.starts_with('/') { "" } else { folder };
@@ -326,6 +331,13 @@ fn follow_links<'a>(
     let (mut real, mut links) = (String::new(), 0);
     while let Some(part) = ahead.pop() {
         let folder_len = real.len();
+        if links > 0
+            && folder_len > 0
+            && matches!(part, "" | "." | "..")
+            && folders.len() < MOST_CHECKED_FOLDERS
+        {
+            folders.push(real.clone());
+        }
         match part {
             "" | "." => continue,
             ".." => real.truncate(real.rfind('/').unwrap_or(0)),
@@ -361,7 +373,10 @@ mod tests {
             ("/loop", true, None),
         ] {
             assert_eq!(
-                follow_links("/job", path, follows_last, |at| links.get(at).copied()).as_deref(),
+                follow_links("/job", path, follows_last, &mut Vec::new(), |at| links
+                    .get(at)
+                    .copied())
+                .as_deref(),
                 real,
                 "{path}"
             );

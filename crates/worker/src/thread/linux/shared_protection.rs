@@ -1,0 +1,78 @@
+//! What each process may do with its shared mappings.
+//!
+//! Two mappings of one page are at one address, which allows whatever either of them does.
+
+use super::signals::Disposition;
+use crate::space::{Access, Guards};
+use crate::thread::{Outcome, Thread};
+use std::ops::Range;
+use tidewater_model::{Behaviour, PageSet};
+
+impl Thread {
+    /// One of the running process's mappings gets this protection in `range`.
+    pub(super) fn guard_shared(&mut self, range: Range<u64>, protection: i32) {
+        let pages = PageSet::from_iter([range.clone()]);
+        let lone = match protection & libc::PROT_WRITE {
+            0 => pages.difference(&self.mapped_twice(&range)),
+            _ => PageSet::default(),
+        };
+        self.change_guards(|guards| {
+            guards.forbid(&lone);
+            guards.allow(&pages, protection);
+        });
+    }
+
+    /// Refuses a protection that would not bind, if the process could tell and live.
+    pub(super) fn check_can_guard(&mut self, range: &Range<u64>, protection: i32) -> Outcome<()> {
+        let twice = self.mapped_twice(range);
+        let is_lax = |need: i32| {
+            let allows = |run: &Range<u64>| self.guards().is_none_or(|it| it.allows(run, need));
+            protection & need == 0 && twice.runs().iter().any(allows)
+        };
+        if (is_lax(libc::PROT_READ) || is_lax(libc::PROT_WRITE)) && self.handles_faults() {
+            return self
+                .unsupported("protecting one of two shared mappings of a page", libc::EACCES);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handles_faults(&self) -> bool {
+        matches!(self.state.process.signals.disposition(libc::SIGSEGV), Disposition::Handle(_))
+    }
+
+    /// The running process has one mapping fewer of `range`.
+    pub(super) fn unguard_shared(&mut self, range: Range<u64>) {
+        let mapped = self.parts_within(&range).collect();
+        let gone = PageSet::from_iter([range]).difference(&mapped);
+        self.change_guards(|guards| guards.allow(&gone, Access::PLAIN.protection));
+    }
+
+    pub(super) fn guards(&self) -> Option<&Guards> {
+        self.system.additions.guards.get(&self.system.address_spaces.running.id)
+    }
+
+    fn change_guards(&mut self, change: impl FnOnce(&mut Guards)) {
+        if self.behaves_as(Behaviour::V3) {
+            let (id, all) =
+                (self.system.address_spaces.running.id, &mut self.system.additions.guards);
+            let mut guards = all.remove(&id).unwrap_or_default();
+            change(&mut guards);
+            self.space.set_guards(guards.clone());
+            all.extend((!guards.is_empty()).then_some((id, guards)));
+        }
+    }
+
+    fn mapped_twice(&self, range: &Range<u64>) -> PageSet {
+        let (mut once, mut twice) = <(PageSet, PageSet)>::default();
+        for part in self.parts_within(range).map(|part| PageSet::from_iter([part])) {
+            (twice, once) = (twice.union(&once.intersection(&part)), once.union(&part));
+        }
+        twice
+    }
+
+    fn parts_within(&self, range: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let all = self.system.address_spaces.running.shared.iter();
+        all.map(|it| it.range.start.max(range.start)..it.range.end.min(range.end))
+            .filter(|it| !it.is_empty())
+    }
+}
