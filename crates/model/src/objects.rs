@@ -101,12 +101,12 @@ pub struct Writer {
 pub enum Maker {
     /// The name is free.
     Nobody,
-    Unknown,
+    /// The node may not look, so the name could be anyone's.
+    Hidden,
+    /// It has no mark.
+    Unknown { modified_at: i64 },
     /// A shared folder keeps no tags.
-    Writer {
-        tag: Option<String>,
-        task: Option<u32>,
-    },
+    Writer { tag: Option<String>, task: Option<u32>, modified_at: i64 },
 }
 
 /// A file system that a node has mounted.
@@ -147,11 +147,13 @@ pub enum StoreError {
     /// The fault is a node's, and says nothing of the store.
     #[error("{0}")]
     Node(String),
+    #[error("a node lacks the file system that had {0}; mount it there")]
+    Unmounted(Url),
 }
 
 impl StoreError {
     pub fn may_pass(&self) -> bool {
-        matches!(self, Self::Unavailable(_) | Self::Node(_))
+        matches!(self, Self::Unavailable(_) | Self::Node(_) | Self::Unmounted(_))
     }
 }
 
@@ -165,6 +167,15 @@ impl Object {
 impl Mount {
     pub fn holds(&self, url: &Url) -> bool {
         url.path_in(&self.at).is_some()
+    }
+
+    /// Whether what is found at `url` depends on it.
+    pub fn bears_on(&self, url: &Url) -> bool {
+        self.holds(url) || self.is_inside(url)
+    }
+
+    pub fn serves_as(&self, other: &Self) -> bool {
+        self.at == other.at && self.is_remote >= other.is_remote
     }
 
     pub fn is_inside(&self, folder: &Url) -> bool {
@@ -263,6 +274,15 @@ impl fmt::Display for Url {
         match &self.bucket {
             Some(bucket) => write!(f, "s3://{bucket}/{}", self.path),
             None => write!(f, "file:///{}", self.path.replace('%', "%25")),
+        }
+    }
+}
+
+impl AllowedStore {
+    pub fn covers(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Folder(outer), Self::Folder(inner)) => inner.path_in(outer).is_some(),
+            _ => self == other,
         }
     }
 }

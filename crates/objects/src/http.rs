@@ -20,6 +20,16 @@ const LONGEST_ERROR_BYTES: usize = 4096;
 const LONGEST_REPLY_BYTES: usize = 8 << 20;
 /// S3 refuses a request whose date is further from its own.
 const MOST_SKEW_S: u64 = 900;
+/// Parts of the codes by which a store, or a service behind it, asks for patience under any status.
+const THROTTLING: [&str; 7] = [
+    "Throttl",
+    "SlowDown",
+    "TooManyRequests",
+    "RequestLimitExceeded",
+    "RateLimit",
+    "ThroughputExceeded",
+    "BandwidthLimitExceeded",
+];
 
 static TLS: LazyLock<rustls::ClientConfig> = LazyLock::new(|| {
     let mut roots = rustls::RootCertStore::empty();
@@ -125,6 +135,7 @@ impl Rejection {
         is_temporary(self.status.into())
             || ["RequestTimeout", "IncompleteBody", "OperationAborted", "XAmzContentSHA256Mismatch"]
                 .contains(&&*self.code)
+            || THROTTLING.iter().any(|word| self.code.contains(word))
     }
 }
 

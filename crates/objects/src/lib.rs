@@ -16,6 +16,7 @@ mod http;
 mod s3;
 #[cfg(test)]
 mod tests;
+pub mod versions;
 
 use bytes::Bytes;
 use folder::SharedFile;
@@ -108,6 +109,14 @@ impl Location {
         match &self.0 {
             Backend::S3(_) => Ok(String::new()),
             Backend::Folder(folder) => on_thread(folder, |it| it.witness(writer)).await,
+        }
+    }
+
+    /// Fails unless this folder, which was in these places, can be told from a bare mount point.
+    pub async fn check_moved(&self, from: Vec<String>) -> Result<()> {
+        match &self.0 {
+            Backend::S3(_) => Ok(()),
+            Backend::Folder(folder) => on_thread(folder, move |it| it.check_moved(&from)).await,
         }
     }
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """Tasks 2 and 3 are run as two arrays, and both write `result`. The store is slow over the calls that close task 2's upload, and
 task 3 waits for the name. The controller is restarted.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 # Needs root.
 """A tenant's store is a FUSE mount, such as GlusterFS, whose mount point lies on another FUSE file system. One node of three lacks
 the inner mount. An array's tasks publish a file each.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 # Needs root.
 """A script writes `seed=N` in one file of a shared folder, submits a job that reads it, and goes on to the next N. The file system keeps
 times in whole seconds, as sshfs and many a Lustre do.

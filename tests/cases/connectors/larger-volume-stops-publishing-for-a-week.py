@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 # Needs root.
 """A shared folder fills up while a job publishes, so the administrator moves it to a larger volume, at the same path on all nodes.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 # Needs root.
 """The shared folder is unmounted on all nodes for a few seconds, as after a power cut. Meanwhile the turn of an `--after` array comes.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 # Needs root.
 """Two nodes mount one export: one by NFS 4.2, which has extended attributes, and one by an older version. Tasks that all write
 `result` are run one by one.

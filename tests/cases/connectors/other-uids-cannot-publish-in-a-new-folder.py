@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 # Needs root.
 """Each machine has its own uid for the node, as the `useradd` in OPERATIONS.md lets it, and the umask 022 that the shipped unit gives.
 All may write in the output folder. An array's tasks each write `parts/INDEX.txt`.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A job with `--after` still waits in the queue for quota when its user adds a late sample to its input folder.
 
 With `--after`, inputs are recorded when the job starts (D11). But they were recorded as soon as the earlier job ended.

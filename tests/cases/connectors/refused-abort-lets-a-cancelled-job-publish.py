@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """The credentials may get, list and put, but lack s3:AbortMultipartUpload. The request that completes a job's upload is delayed, so its
 user stops it with `cancel --force`, and runs a corrected job.
 

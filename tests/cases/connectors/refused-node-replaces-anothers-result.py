@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """S3 refuses one node of three with 403, as a bucket's policy on source addresses does. Tasks that all write `result` are run one by one.
 
 A call that fails on one node is tried on others, and a task never replaces what another index has published (D6; STORES.md). The

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """Each task of an array has two ranks, of which the last writes `result`. Task 2 is run again, and a later job reads the folder.
 
 A task that is run again replaces what its own index published (D6; STORES.md, Publishing). But the first run named that file

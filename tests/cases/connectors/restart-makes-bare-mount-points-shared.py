@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 # Needs root.
 """The nodes have come up without the shared folder. An array finishes, and rightly waits to publish. The controller is restarted.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A store is slow for eleven seconds. `run --detach` returns with no warning, and its user then rewrites the input for the next job.
 
 An input's version is recorded at submission, and a change fails the job by name (D3; STORES.md, Reading). But this job was admitted

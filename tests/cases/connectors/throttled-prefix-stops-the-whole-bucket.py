@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """S3 throttles by prefix. It answers SlowDown to the parts of one job's twenty files. Another job of the tenant then publishes one line
 under another prefix.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A store passes on the rate limit of its key service as KMS gives it, which is 400 `ThrottlingException`.
 One read of a running job is answered so.
 

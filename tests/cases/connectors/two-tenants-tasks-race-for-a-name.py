@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """Two tenants split a sweep, and publish in one folder. Their tasks 0 and 1 both write `result`, and each upload takes two seconds.
 
 A task never replaces what another index has published (D6; STORES.md, Publishing). But each tenant has its own claims on names, so

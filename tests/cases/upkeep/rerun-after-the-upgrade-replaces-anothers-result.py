@@ -4,7 +4,6 @@
 "A task no longer replaces a file that another index has published, even in an earlier array" (CHANGELOG; D6). But task 0's result is replaced.
 With CONTROL=1 the new release runs both arrays, with the same restart.
 """
-# Expected to fail.
 
 import rig
 from operator_rig import CONTROL, stop, wait_until_up

@@ -4,7 +4,6 @@
 An upgrade keeps running jobs and their answers (O9, D5). But the new release takes the array's own folder for the user's, and renames the later task's
 file. The array succeeds with half its results under other names. With CONTROL=1 the new release runs the whole array, with the same restart.
 """
-# Expected to fail.
 
 import rig
 from operator_rig import CONTROL, stop, wait_until_up

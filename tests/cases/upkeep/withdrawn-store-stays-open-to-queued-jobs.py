@@ -5,7 +5,6 @@ A tenant reaches only the stores that are listed for it, and "nodes check that l
 Instead the job starts later, lists and reads a file that was made after the folder was withdrawn, and replaces another there.
 With CONTROL=1 the folder is withdrawn before the job is submitted.
 """
-# Expected to fail.
 from operator_rig import CONTROL
 from rig import SCRATCH, Cluster, cannot_tell, verdict
 
@@ -33,4 +32,4 @@ with Cluster(nodes=2) as cluster:
     cluster.call("resume", first, config=guest)
     status = cluster.call("wait", job.strip(), config=guest, limit=30)[0]
     read, report = cluster.call("logs", job.strip(), config=guest)[1], (store / "out/report").read_text()
-    verdict("withdrawal" not in read and "owner" in report, f"with no store listed, the job has status {status}, read {read!r} and left {report!r} in the folder")
+    verdict(status == 125 and "withdrawal" not in read and "owner" in report, f"with no store listed, the job has status {status}, read {read!r} and left {report!r} in the folder")

@@ -10,7 +10,6 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 use tidewater_model::objects::{Access, StoreError, Stores, Url};
 use tidewater_model::{JobId, TenantId};
-use tidewater_protocol::wire::stores::StoreOp;
 use tokio::time::{Instant, timeout};
 
 /// A job is admitted if its store is only slow, and its inputs are then listed afterwards.
@@ -42,6 +41,9 @@ pub async fn check(
         listed: None,
         output: asked.output,
         places: Vec::new(),
+        input_mounts: Default::default(),
+        unchanged_since: None,
+        still_allowed: None,
     };
     let (began, failures) = (Instant::now(), AtomicUsize::new(0));
     // One slow failure may still be only that of one node's way to the store.
@@ -51,6 +53,8 @@ pub async fn check(
             || began.elapsed() < RETRY_BRIEFLY_FOR
     };
     let client = StoreClient::new(&caller.leader, &stores, None, &carries_on);
+    // Nobody has been told of the job by then, even if the store's clock is a little off.
+    let halfway = (crate::clock::unix_s() + TIMEOUT.as_secs_f64() / 2.0) as i64;
     let list = async {
         if waits_for_others {
             return Ok(None);
@@ -65,14 +69,20 @@ pub async fn check(
         let writer = stores.writer(JobId(rand::random()), None);
         let client = StoreClient::new(&caller.leader, &stores, writer, &carries_on);
         places = client.find_places(folder).await?;
-        client.call(folder, StoreOp::CleanUp).await.map(drop)
+        Ok::<_, StoreError>(())
     };
-    let (listed, tried) = tokio::join!(timeout(TIMEOUT, list), timeout(TIMEOUT, try_output));
+    let (listed, tried, mounts) = tokio::join!(
+        timeout(TIMEOUT, list),
+        timeout(TIMEOUT, try_output),
+        timeout(TIMEOUT, client.input_mounts())
+    );
     let listed = listed
         .unwrap_or(Ok(None))
         .map_err(|why| Error::Refused(format!("cannot read an input: {why}")))?;
     tried
         .unwrap_or(Ok(()))
         .map_err(|why| Error::Refused(format!("cannot write the output: {why}")))?;
-    Ok(Some(JobStores { listed, places, ..stores }))
+    let input_mounts = mounts.ok().filter(|_| listed.is_none()).unwrap_or_default();
+    let unchanged_since = (listed.is_none() && !waits_for_others).then_some(halfway);
+    Ok(Some(JobStores { listed, places, input_mounts, unchanged_since, ..stores }))
 }

@@ -1,9 +1,9 @@
 //! What a job has in users' stores. It holds credentials, so it is deleted once the job has ended and has no upload open.
 
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use tidewater_model::objects::{Access, InputUrl, RemoteInput, Url, Writer};
+use tidewater_model::objects::{Access, AllowedStore, InputUrl, Mount, RemoteInput, Url, Writer};
 use tidewater_model::{JobId, TenantId};
 
 /// The tasks of an array share their array's.
@@ -18,6 +18,15 @@ pub struct JobStores {
     /// See [`Writer::places`].
     #[serde(default)]
     pub places: Vec<String>,
+    /// What nodes had mounted around its inputs at submission, if those are listed later.
+    #[serde(default)]
+    pub input_mounts: BTreeSet<Mount>,
+    /// Set if the listing at submission was too slow. No input may have changed after this second of Unix time.
+    #[serde(default)]
+    pub unchanged_since: Option<i64>,
+    /// Takes the place of the list in `access`, once a store that the job uses has been withdrawn.
+    #[serde(default)]
+    pub still_allowed: Option<Vec<AllowedStore>>,
 }
 
 /// How far a job's files have been published.
@@ -34,6 +43,37 @@ pub struct Publication {
 }
 
 impl JobStores {
+    pub fn current_access(&self) -> Access {
+        let allowed = self.still_allowed.as_ref().unwrap_or(&self.access.allowed).clone();
+        Access { allowed, s3: self.access.s3.clone() }
+    }
+
+    /// The value of `still_allowed` once its tenant's list has gone from `old` to `new`.
+    pub fn allowed_after(
+        &self,
+        old: &[AllowedStore],
+        new: &[AllowedStore],
+    ) -> Option<Vec<AllowedStore>> {
+        let current = self.current_access().allowed;
+        // One that it has though it was never listed comes from `tidewater dev`.
+        let is_kept = |store: &AllowedStore| {
+            new.iter().any(|it| it.covers(store))
+                || current.contains(store) && !old.iter().any(|it| it.covers(store))
+        };
+        let urls = self.inputs.iter().map(|it| &it.url).chain(&self.output);
+        let is_untouched = urls.flat_map(|url| self.access.check(url)).all(is_kept);
+        (!is_untouched).then(|| new.to_vec())
+    }
+
+    /// Whether `url` can be one file to both jobs. Places compare only between jobs that name a folder alike.
+    pub fn may_meet(&self, other: &Self, url: &Url) -> bool {
+        let has_moved = (&self.output, self.access.check(url))
+            == (&other.output, other.access.check(url))
+            && !self.places.is_empty()
+            && !self.places.iter().any(|it| other.places.contains(it));
+        self.access.store_of(url) == other.access.store_of(url) && !has_moved
+    }
+
     pub fn writer(&self, job: JobId, task: Option<u32>) -> Option<Writer> {
         let (tag, places) = (job.to_string(), self.places.clone());
         Some(Writer { tag, task, folder: self.output.clone()?, places })

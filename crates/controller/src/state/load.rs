@@ -193,6 +193,7 @@ impl State {
             held_successes: Default::default(),
             disks: Default::default(),
             stores: Default::default(),
+            listings: Default::default(),
             repairs: Default::default(),
             volumes: Default::default(),
             volume_upkeep: Default::default(),

@@ -22,6 +22,7 @@ mod held_successes;
 mod job_views;
 mod jobs;
 mod lags;
+mod listings;
 mod load;
 mod members;
 mod memory;
@@ -151,6 +152,7 @@ pub struct State {
     held_successes: BTreeSet<JobId>,
     disks: disks::Disks,
     stores: stores::Stores,
+    listings: listings::Listings,
     repairs: repairs::Repairs,
     volumes: tidewater_protocol::chunks::Volumes,
     volume_upkeep: volume_upkeep::VolumeUpkeep,

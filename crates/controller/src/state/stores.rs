@@ -1,7 +1,4 @@
 //! Jobs that use S3 or shared folders: what they may name, what they read and publish, and what goes wrong.
-//!
-//! Invariant: no node hears of a listing before it is durable, and a listing never changes. So all of a job's
-//! threads and replays read the same versions.
 
 use super::State;
 use crate::error::{Error, Result};
@@ -9,8 +6,8 @@ use crate::records::{JobStores, Key, Publication};
 use rand::seq::{IteratorRandom, SliceRandom};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
-use tidewater_model::objects::{Access, AllowedStore, RemoteInput, StoreError, Url};
-use tidewater_model::{JobId, JobRef, TenantId};
+use tidewater_model::objects::{AllowedStore, StoreError, Url};
+use tidewater_model::{Behaviour, JobId, JobRef, TenantId};
 use tidewater_protocol::directory::Outcome;
 use tidewater_protocol::ending::Event;
 use tidewater_protocol::wire::control::Reply;
@@ -21,10 +18,12 @@ const TROUBLE_SHOWN_FOR: Duration = Duration::from_secs(6);
 const MOST_PUBLISHING_TASKS: usize = 128;
 /// How many nodes a call has to choose from.
 const SAMPLED_NODES: usize = 32;
+/// By how much a store's clock may differ from the leader's.
+const CLOCK_SLACK_S: f64 = 5.0;
 
 #[derive(Default)]
 pub(super) struct Stores {
-    jobs: BTreeMap<JobId, Arc<JobStores>>,
+    pub jobs: BTreeMap<JobId, Arc<JobStores>>,
     /// What each of those takes of the catalog.
     sizes: BTreeMap<JobId, u64>,
     pub publications: BTreeMap<JobId, Publication>,
@@ -34,13 +33,11 @@ pub(super) struct Stores {
     publishing_tasks: BTreeMap<JobId, BTreeSet<JobId>>,
     /// Jobs that ended while they published. They keep their records until their uploads are closed.
     abandoned: BTreeSet<JobId>,
-    /// Each task of an array fails of this as it starts.
-    listing_errors: BTreeMap<JobId, StoreError>,
     /// What this leader has begun, or is about to.
     begun: BTreeSet<(JobId, StoreWork)>,
-    due: Vec<(JobId, StoreWork)>,
+    pub due: Vec<(JobId, StoreWork)>,
     /// Why each job's store was last unavailable, and when.
-    troubles: BTreeMap<JobId, (String, Duration)>,
+    pub troubles: BTreeMap<JobId, (String, Duration)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,6 +46,12 @@ pub enum StoreWork {
     Publish(JobRef),
     /// Closes what an ended job has left open.
     Sweep,
+}
+
+pub struct RivalUpload {
+    pub job: JobId,
+    pub upload: String,
+    pub has_ended: bool,
 }
 
 impl Stores {
@@ -86,10 +89,9 @@ impl State {
 
     pub(super) fn forget_stores(&mut self, job: JobId) {
         self.stores.troubles.remove(&job);
-        self.stores.listing_errors.remove(&job);
+        self.listings.forget(job);
         let publishers = self.stores.publishers.remove(&job).unwrap_or_default();
         (0..publishers.len()).for_each(|nth| self.writes.delete(Key::Publisher(job, nth)));
-        self.stores.begun.remove(&(job, StoreWork::List));
         self.stores.begun.remove(&(job, self.publishing_of(job)));
         self.stores.publishing_tasks.remove(&job);
         let Some((owner, stores)) = self.stores_of(job) else { return };
@@ -100,7 +102,10 @@ impl State {
             return self.drop_stores(job);
         }
         let stores = Arc::unwrap_or_clone(stores);
-        self.save_stores(job, JobStores { inputs: Vec::new(), listed: None, ..stores });
+        self.save_stores(
+            job,
+            JobStores { inputs: Vec::new(), listed: None, still_allowed: None, ..stores },
+        );
         self.stores.abandon(job);
     }
 
@@ -109,12 +114,60 @@ impl State {
         Vec::from_iter(ended.copied()).into_iter().for_each(|job| self.stores.abandon(job));
     }
 
-    /// Whether a late request of an ended job could still replace this file.
-    pub fn has_abandoned_upload(&self, access: &Access, url: &Url) -> bool {
-        self.stores.abandoned.iter().any(|job| {
-            self.stores.publications[job].uploads.contains_key(url)
-                && self.stores.jobs[job].access.store_of(url) == access.store_of(url)
-        })
+    /// An upload of this file that `job` must wait for. A plain job replaces any file, so it minds only ended jobs'.
+    pub fn rival_upload(&self, job: JobId, url: &Url) -> Option<RivalUpload> {
+        let (owner, ours) = self.stores_of(job)?;
+        self.stores.publications.iter().filter(|it| *it.0 != job).find_map(
+            |(&other, publication)| {
+                let upload = publication.uploads.get(url)?.clone();
+                let has_ended = self.stores.abandoned.contains(&other);
+                let theirs = if has_ended {
+                    self.stores.jobs[&other].clone()
+                } else {
+                    self.stores_of(other)?.1
+                };
+                let is_rival = (has_ended || owner != job) && theirs.may_meet(&ours, url);
+                is_rival.then_some(RivalUpload { job: other, upload, has_ended })
+            },
+        )
+    }
+
+    /// Whether the job was admitted by a release that marked nothing that it published.
+    pub fn predates_marks(&self, job: JobId) -> bool {
+        self.jobs.get(&job).is_some_and(|it| it.submission.job.behaviour < Behaviour::V3)
+    }
+
+    /// The tasks of such arrays that could have published a file at this second of Unix time.
+    pub fn unmarked_publishers(&self, tenant: TenantId, at: i64) -> Vec<(JobId, Vec<u32>)> {
+        let old = self.jobs.iter().filter(|(id, it)| {
+            it.tasks.is_some() && it.submission.job.tenant == tenant && self.predates_marks(**id)
+        });
+        let publishers = old.filter_map(|(&id, array)| {
+            let ends = array.tasks.as_ref()?.pages.values().flatten().filter(|(_, end)| {
+                let life =
+                    end.started_at.unwrap_or(0.0) - CLOCK_SLACK_S..end.ended_at + CLOCK_SLACK_S;
+                end.outcome == Outcome::Succeeded && life.contains(&(at as f64))
+            });
+            Some((id, Vec::from_iter(ends.map(|it| it.0)))).filter(|it| !it.1.is_empty())
+        });
+        publishers.collect()
+    }
+
+    /// Holds the tenant's jobs to its `new` list. One that has ended may still close its uploads.
+    pub(super) fn change_allowed_stores(&mut self, tenant: TenantId, new: &[AllowedStore]) {
+        let (old, mut changed) = (self.allowed_stores(tenant), BTreeMap::new());
+        for (&job, stores) in
+            self.stores.jobs.iter().filter(|it| it.1.tenant == tenant && old != new)
+        {
+            let still_allowed = stores.allowed_after(&old, new);
+            if still_allowed != stores.still_allowed && self.uses_stores(job) {
+                changed.insert(job, JobStores { still_allowed, ..JobStores::clone(stores) });
+            }
+        }
+        let is_changed =
+            |work| matches!(work, StoreWork::Publish(it) if changed.contains_key(&it.job));
+        self.stores.due.extend(self.stores.begun.iter().filter(|it| is_changed(it.1)));
+        changed.into_iter().for_each(|(job, stores)| self.save_stores(job, stores));
     }
 
     pub fn drop_stores(&mut self, job: JobId) {
@@ -129,7 +182,7 @@ impl State {
     }
 
     /// The job whose record it is, and that record, unless `job` has ended.
-    fn stores_of(&self, job: JobId) -> Option<(JobId, Arc<JobStores>)> {
+    pub(super) fn stores_of(&self, job: JobId) -> Option<(JobId, Arc<JobStores>)> {
         let owner = self
             .jobs
             .get(&job)
@@ -144,7 +197,7 @@ impl State {
     /// Why a queued job that could otherwise start, or an array's next task, has to wait.
     pub(super) fn wait_for_stores(&self, job: JobId) -> Option<String> {
         let publishing = self.stores.publishing_tasks.get(&job).map_or(0, BTreeSet::len);
-        let why = match self.is_unlisted(job) {
+        let why = match self.is_set_aside_for_listing(job) {
             true => "its inputs are being listed",
             false if publishing >= MOST_PUBLISHING_TASKS => {
                 "its earlier tasks have yet to publish their files"
@@ -154,28 +207,16 @@ impl State {
         self.store_trouble(job).or_else(|| Some(why.into()))
     }
 
-    fn is_unlisted(&self, job: JobId) -> bool {
-        self.stores.jobs.get(&job).is_some_and(|it| it.listed.is_none() && !it.inputs.is_empty())
-            && !self.stores.listing_errors.contains_key(&job)
-    }
-
-    /// Inputs that were not listed at submission are listed before the job leaves the queue.
-    pub(super) fn list_inputs(&mut self, job: JobId) {
-        if self.is_unlisted(job) {
-            self.stores.begin(job, StoreWork::List);
-        }
-    }
-
     pub fn remote_inputs(&mut self, sender: &str, job: JobId) -> Result<Reply> {
         self.check_session(sender)?;
         let not_yet = || Error::Unavailable(format!("job {job} has no list of remote inputs"));
         let (owner, stores) = self.stores_of(job).ok_or_else(not_yet)?;
-        if let Some(error) = self.stores.listing_errors.get(&owner) {
+        if let Some(error) = self.listings.errors.get(&owner) {
             self.on_store_error(job, error.clone());
         }
         // 8d25f939 started jobs before it had listed their inputs.
         self.list_inputs(owner);
-        Ok(Reply::RemoteInputs(stores.access.clone(), stores.listed.clone().ok_or_else(not_yet)?))
+        Ok(Reply::RemoteInputs(stores.current_access(), stores.listed.clone().ok_or_else(not_yet)?))
     }
 
     pub fn check_session(&self, sender: &str) -> Result<()> {
@@ -183,21 +224,8 @@ impl State {
         seat.map(drop).ok_or_else(|| Error::Unavailable(format!("{sender} has no session")))
     }
 
-    pub fn record_listing(&mut self, job: JobId, listed: Result<Arc<[RemoteInput]>, StoreError>) {
-        let Some((_, stores)) = self.stores_of(job) else { return };
-        self.stores.troubles.remove(&job);
-        match listed {
-            Ok(listed) => self.save_stores(
-                job,
-                JobStores { listed: Some(listed), ..Arc::unwrap_or_clone(stores) },
-            ),
-            Err(error) => _ = self.stores.listing_errors.insert(job, error),
-        }
-        self.review_readiness(job);
-    }
-
     pub fn record_places(&mut self, job: JobId, places: Vec<String>) {
-        if let Some((owner, stores)) = self.stores_of(job).filter(|it| it.1.places.is_empty()) {
+        if let Some((owner, stores)) = self.stores_of(job).filter(|it| it.1.places != places) {
             self.save_stores(owner, JobStores { places, ..Arc::unwrap_or_clone(stores) });
         }
     }
@@ -310,9 +338,7 @@ impl State {
     pub fn on_store_error(&mut self, job: JobId, error: StoreError) {
         match error {
             _ if !self.uses_stores(job) => {}
-            StoreError::Unavailable(why) | StoreError::Node(why) => {
-                _ = self.note_store_trouble(job, &why)
-            }
+            error if error.may_pass() => _ = self.note_store_trouble(job, &error.to_string()),
             error => self.step_ending(job, &Event::Abort(Outcome::Broken(error.to_string()))),
         }
     }

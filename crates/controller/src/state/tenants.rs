@@ -80,6 +80,7 @@ impl State {
     pub fn change_tenant(&mut self, name: &str, change: &TenantChange) -> Result<TenantInfo> {
         let id = self.tenant_named(name)?;
         let tenant = changed(self.tenants[&id].clone(), change)?;
+        self.change_allowed_stores(id, &tenant.stores);
         let theirs = self.jobs.iter().filter(|(_, job)| job.submission.job.tenant == id);
         let running = theirs.filter(|(_, job)| job.history.end.is_none() && !job.history.is_queued);
         for job in Vec::from_iter(running.map(|(id, _)| *id)) {

@@ -8,7 +8,7 @@ use crate::records::JobStores;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::objects::{StoreError, Url, Writer};
+use tidewater_model::objects::{Maker, StoreError, Url, Writer};
 use tidewater_protocol::wire::peer::{Reply, Request};
 use tidewater_protocol::wire::stores::{StoreCall, StoreOp, StoreReply};
 use tokio::time::{Instant, timeout};
@@ -20,6 +20,7 @@ const MOST_PATIENCE: Duration = Duration::from_secs(900);
 /// A call is reported as trouble once it has taken this long, and then so often.
 const SLOW: Duration = Duration::from_secs(10);
 const REPORT_EVERY: Duration = Duration::from_secs(2);
+/// About S3. In a shared folder, a single node may have the uid that it takes.
 const MOST_OPINIONS: usize = 8;
 
 pub type Result<T> = std::result::Result<T, StoreError>;
@@ -34,7 +35,7 @@ pub struct StoreClient<'a> {
     pub(super) carries_on: CarriesOn<'a>,
     /// One node writes in a shared folder while it can, since another may have other caches, or another uid.
     writing_node: Mutex<Option<String>>,
-    patience: Mutex<Duration>,
+    patience: Arc<Mutex<Duration>>,
 }
 
 impl<'a> StoreClient<'a> {
@@ -50,7 +51,16 @@ impl<'a> StoreClient<'a> {
             writer,
             carries_on,
             writing_node: None.into(),
-            patience: FIRST_PATIENCE.into(),
+            patience: Arc::new(FIRST_PATIENCE.into()),
+        }
+    }
+
+    pub(super) fn for_writer(&self, writer: Writer) -> Self {
+        Self {
+            writer: Some(writer),
+            writing_node: None.into(),
+            patience: self.patience.clone(),
+            ..*self
         }
     }
 
@@ -63,20 +73,21 @@ impl<'a> StoreClient<'a> {
         self.leader.decide_at_once(|state| state.nodes_for_stores())
     }
 
+    /// A folder that no node has mounted is left to the caller, who may find that it has moved.
     pub async fn call(&self, url: &Url, op: StoreOp) -> Result<StoreReply> {
-        let attempt = || async {
-            let mut nodes = self.nodes();
-            let writing = self.writing_node.lock().clone();
-            nodes.retain(|node| Some(node) != writing.as_ref());
-            nodes.splice(..0, writing);
-            self.ask_in_turn(nodes, url, &op).await
-        };
-        match tidewater_objects::retry(attempt, self.carries_on).await? {
-            StoreReply::NoChunk => {
-                Err(StoreError::Unavailable("no node gives a part of a file just now".into()))
-            }
-            reply => Ok(reply),
-        }
+        tidewater_objects::retry(|| self.attempt(url, &op), |why| self.tries_again(why)).await
+    }
+
+    pub(super) fn tries_again(&self, why: &StoreError) -> bool {
+        why.may_pass() && !matches!(why, StoreError::Unmounted(_)) && (self.carries_on)(why)
+    }
+
+    pub(super) async fn attempt(&self, url: &Url, op: &StoreOp) -> Result<StoreReply> {
+        let mut nodes = self.nodes();
+        let writing = self.writing_node.lock().clone();
+        nodes.retain(|node| Some(node) != writing.as_ref());
+        nodes.splice(..0, writing);
+        self.ask_in_turn(nodes, url, op).await.inspect_err(|_| *self.writing_node.lock() = None)
     }
 
     /// Goes on until one of them succeeds, or the fault is seen to be the store's.
@@ -90,8 +101,13 @@ impl<'a> StoreClient<'a> {
         let suspects = lane.suspects();
         nodes.sort_by_key(|node| suspects.get(node));
         let (mut refusals, mut fault, mut silence) = (Vec::new(), None, None);
-        for node in nodes.into_iter().take(MOST_OPINIONS) {
+        let (mut hidden, mut unmounted) = (0, None);
+        for node in nodes.into_iter().take(if is_shared { usize::MAX } else { MOST_OPINIONS }) {
             let error = match self.ask(&node, url, op).await {
+                Some(Ok(StoreReply::Maker(Maker::Hidden))) => {
+                    hidden += 1;
+                    continue;
+                }
                 Some(Ok(reply)) => {
                     *self.writing_node.lock() =
                         (is_shared && self.writer.is_some()).then_some(node);
@@ -114,13 +130,23 @@ impl<'a> StoreClient<'a> {
                     return Err(StoreError::Missing(url.clone()));
                 }
                 None => silence = Some(no_answer(&node, url)),
-                Some(StoreError::Node(why)) => fault = Some(why),
+                Some(why @ StoreError::Node(_)) => fault = Some(why),
+                Some(why @ StoreError::Unmounted(_)) => unmounted = Some(why),
                 Some(error @ StoreError::Unavailable(_)) => return Err(error),
                 Some(refusal) => refusals.push(refusal),
             }
         }
+        if silence.is_none() && hidden > usize::from(fault.is_some()) {
+            return Ok(StoreReply::Maker(Maker::Hidden));
+        }
+        let fault = fault.or(unmounted);
         let is_agreed = silence.is_none() && (refusals.len() > 1 || fault.is_none());
-        let unavailable = StoreError::Unavailable(fault.unwrap_or("no node is up".into()));
+        let unavailable = match fault {
+            Some(unmounted @ StoreError::Unmounted(_)) => unmounted,
+            fault => {
+                StoreError::Unavailable(fault.map_or("no node is up".into(), |it| it.to_string()))
+            }
+        };
         Err(refusals.pop().filter(|_| is_agreed).or(silence).unwrap_or(unavailable))
     }
 
@@ -139,7 +165,7 @@ impl<'a> StoreClient<'a> {
         let patience = url.bucket().map_or(*self.patience.lock(), |_| MOST_PATIENCE);
         let request = Request::Store(Box::new(StoreCall {
             tenant: self.stores.tenant,
-            access: self.stores.access.clone(),
+            access: self.stores.current_access(),
             url: url.clone(),
             op: op.clone(),
             writer: self.writer.clone(),

@@ -13,6 +13,8 @@ const CALLS_AT_ONCE: usize = 64;
 const LISTINGS_AT_ONCE: usize = 4;
 /// A larger part counts for more.
 pub const PARTS_AT_ONCE: usize = 16;
+/// What parts that wait to be tried again may keep in the leader's memory.
+const WAITING_BYTES: usize = 64 << 20;
 /// A node whose call has failed is asked last for this long.
 const SUSPECTED_FOR: Duration = Duration::from_secs(60);
 
@@ -23,6 +25,7 @@ pub struct Lane {
     pub calls: Semaphore,
     pub listings: Semaphore,
     pub parts: Semaphore,
+    pub waiting_bytes: Semaphore,
     /// The last one, and when it was made.
     pub survey: tokio::sync::Mutex<Option<(Instant, Arc<Survey>)>>,
     failures: Mutex<HashMap<String, Instant>>,
@@ -38,6 +41,7 @@ impl Lanes {
             calls: Semaphore::new(CALLS_AT_ONCE),
             listings: Semaphore::new(LISTINGS_AT_ONCE),
             parts: Semaphore::new(PARTS_AT_ONCE),
+            waiting_bytes: Semaphore::new(WAITING_BYTES),
             survey: Default::default(),
             failures: Default::default(),
         };

@@ -1,14 +1,15 @@
 //! Finds the size and version of each of a job's remote inputs.
 
 use super::client::{StoreClient, odd_reply};
-use super::mounts::remote_depth;
+use super::mounts::{Survey, remote_depth};
 use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tidewater_model::objects::{
     InputUrl, LONGEST_LIST_BYTES, MOST_REMOTE_INPUTS, Mount, RemoteInput, StoreError, Url,
 };
+use tidewater_objects::versions;
 use tidewater_protocol::wire::stores::{StoreOp, StoreReply};
 
 const URLS_AT_ONCE: usize = 16;
@@ -33,14 +34,37 @@ pub async fn list(client: &StoreClient<'_>) -> Result<Arc<[RemoteInput]>, StoreE
     }
     let mut inputs = Vec::from_iter(by_name.into_values());
     inputs.sort_by_key(|input| input.object.bytes);
+    let latest = client.stores.unchanged_since.unwrap_or(i64::MAX);
+    if let Some(changed) = inputs.iter().find(|it| versions::changed_at(&it.object) > latest) {
+        return Err(StoreError::Changed(changed.object.url.clone()));
+    }
+    // Only from then on does every change give a new version.
+    let tick = inputs.iter().map(|it| versions::tick(&it.object)).max();
+    if let Some(tick) = tick {
+        tokio::time::sleep(tick).await;
+    }
     Ok(inputs.into())
 }
 
-/// Nodes whose mounts differ each list it. One that lacks a mount sees less, so the fullest view counts.
 async fn list_shared(client: &StoreClient<'_>, url: &Url) -> Result<StoreReply, StoreError> {
     let lane = client.lane(url);
     let _turn = if url.is_folder() { Some(lane.listings.acquire().await) } else { None };
-    let mut awaited = Arc::unwrap_or_clone(client.survey(url).await?);
+    let survey = client.survey(url).await?;
+    // This comes before the checks, since it may be what has a folder mounted.
+    let listed = fullest_view(client, url, Survey::clone(&survey)).await;
+    if !client.stores.input_mounts.is_empty() {
+        client.check_input_mounts(&survey, url)?;
+        client.check_input_mounts(&*client.survey_since(url, Instant::now()).await?, url)?;
+    }
+    listed
+}
+
+/// Nodes whose mounts differ each list it. One that lacks a mount sees less, so the fullest view counts.
+async fn fullest_view(
+    client: &StoreClient<'_>,
+    url: &Url,
+    mut awaited: Survey,
+) -> Result<StoreReply, StoreError> {
     let list = |(mounts, nodes): (Vec<Mount>, Vec<String>)| async move {
         (mounts, client.ask_in_turn(nodes, url, &LIST).await)
     };
@@ -90,10 +114,8 @@ impl View {
 
     /// Whether nodes with the `others` mounts can see nothing that these cannot.
     fn covers(&self, others: &[Mount], url: &Url) -> bool {
-        let mut relevant = others.iter().filter(|it| it.holds(url) || it.is_inside(url));
-        relevant.all(|other| {
-            self.mounts.iter().any(|it| it.at == other.at && it.is_remote >= other.is_remote)
-        })
+        let mut relevant = others.iter().filter(|it| it.bears_on(url));
+        relevant.all(|other| self.mounts.iter().any(|it| it.serves_as(other)))
     }
 }
 

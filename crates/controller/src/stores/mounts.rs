@@ -3,10 +3,10 @@
 use super::client::{Result, StoreClient, odd_reply};
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tidewater_model::objects::{Mount, StoreError, Url};
+use tidewater_model::objects::{Mount, StoreError, Url, Writer};
 use tidewater_protocol::wire::stores::{StoreOp, StoreReply};
 
 const MOST_SURVEYED: usize = 16;
@@ -19,9 +19,14 @@ pub type Survey = BTreeMap<Vec<Mount>, Vec<String>>;
 
 impl StoreClient<'_> {
     pub(super) async fn survey(&self, url: &Url) -> Result<Arc<Survey>> {
+        self.survey_since(url, Instant::now() - SURVEY_KEPT_FOR).await
+    }
+
+    pub(super) async fn survey_since(&self, url: &Url, since: Instant) -> Result<Arc<Survey>> {
+        self.stores.current_access().check(url).map_err(StoreError::Refused)?;
         let lane = self.lane(url);
         let mut last = lane.survey.lock().await;
-        if let Some((_, survey)) = last.as_ref().filter(|it| it.0.elapsed() < SURVEY_KEPT_FOR) {
+        if let Some((_, survey)) = last.as_ref().filter(|it| it.0 > since) {
             return Ok(survey.clone());
         }
         let mut nodes = self.nodes();
@@ -43,7 +48,36 @@ impl StoreClient<'_> {
         Ok(last.insert((Instant::now(), survey.into())).1.clone())
     }
 
-    /// Prepares the writer's folder, and returns its [places](tidewater_model::objects::Writer::places).
+    /// The mounts that the job's inputs depend on, as far as nodes tell just now.
+    pub async fn input_mounts(&self) -> BTreeSet<Mount> {
+        let mut needed = BTreeSet::new();
+        for url in self.stores.inputs.iter().map(|it| &it.url) {
+            if url.bucket().is_none()
+                && let Ok(survey) = self.survey(url).await
+            {
+                let is_shared =
+                    |it: &&Mount| it.is_remote || survey.keys().all(|all| all.contains(it));
+                needed.extend(
+                    survey
+                        .keys()
+                        .flatten()
+                        .filter(|it| it.bears_on(url))
+                        .filter(is_shared)
+                        .cloned(),
+                );
+            }
+        }
+        needed
+    }
+
+    /// Fails if no node still has one of those.
+    pub(super) fn check_input_mounts(&self, survey: &Survey, url: &Url) -> Result<()> {
+        let is_gone = |needed: &&Mount| !survey.keys().flatten().any(|it| it.serves_as(needed));
+        let gone = self.stores.input_mounts.iter().filter(|it| it.bears_on(url)).find(is_gone);
+        gone.map_or(Ok(()), |it| Err(StoreError::Unmounted(it.at.clone())))
+    }
+
+    /// Tries the writer's folder, and returns its [places](Writer::places). If it had some, it must have been moved.
     pub async fn find_places(&self, folder: &Url) -> Result<Vec<String>> {
         match folder.bucket() {
             Some(_) => self.call(folder, StoreOp::Prepare).await.and(Ok(Vec::new())),
@@ -51,10 +85,27 @@ impl StoreClient<'_> {
         }
     }
 
+    /// What it prepares has a name of its own, so no node can mistake a leftover for that.
+    fn prober(&self, folder: &Url) -> Self {
+        let tag = format!("{:016x}", rand::random::<u64>());
+        let writer = Writer { tag, task: None, folder: folder.clone(), places: Vec::new() };
+        self.for_writer(writer)
+    }
+
+    async fn probe(&self, node: &str, folder: &Url, former: &[String]) -> Result<StoreReply> {
+        if !former.is_empty() {
+            let check = StoreOp::CheckMoved { from: former.into() };
+            self.ask_in_turn(vec![node.into()], folder, &check).await?;
+        }
+        self.ask_in_turn(vec![node.into()], folder, &StoreOp::Prepare).await
+    }
+
     /// A node's folder is the real one if it is on a network file system, or another node sees what it makes there.
-    async fn prove_shared(&self, folder: &Url) -> Result<Vec<String>> {
+    pub(super) async fn prove_shared(&self, folder: &Url) -> Result<Vec<String>> {
         let survey = self.survey(folder).await?;
-        let is_alone = self.leader.decide_at_once(|state| state.has_one_node());
+        let former = self.writer.as_ref().map_or(&[][..], |it| &it.places);
+        let is_alone =
+            former.is_empty() && self.leader.decide_at_once(|state| state.has_one_node());
         let mut nodes = Vec::new();
         for (mounts, alike) in survey.iter() {
             nodes.extend(alike.iter().map(|node| (remote_depth(mounts, folder), node.clone())));
@@ -66,8 +117,8 @@ impl StoreClient<'_> {
         nodes.sort_by_key(|(depth, node)| (suspects.get(node), Reverse(*depth)));
         let mut errors = Vec::new();
         for (depth, node) in &nodes {
-            let place = match self.ask_in_turn(vec![node.clone()], folder, &StoreOp::Prepare).await
-            {
+            let prober = self.prober(folder);
+            let place = match prober.probe(node, folder, former).await {
                 Ok(StoreReply::Place(place)) => place,
                 failure => {
                     errors.push(failure.err().unwrap_or_else(odd_reply));
@@ -76,15 +127,15 @@ impl StoreClient<'_> {
             };
             let needed = usize::from(depth.is_none() && !is_alone);
             let others = nodes.iter().filter(|it| it.1 != *node);
-            let witnesses = others.map(|it| self.witness(&it.1, folder)).collect();
+            let witnesses = others.map(|it| prober.witness(&it.1, folder)).collect();
             let mut places = gather(witnesses, needed).await;
+            prober.ask(node, folder, &StoreOp::CleanUp).await;
             if places.len() >= needed {
                 places.push(place);
                 places.sort();
                 places.dedup();
                 return Ok(places);
             }
-            self.ask(node, folder, &StoreOp::CleanUp).await;
             errors.push(StoreError::Node(format!(
                 "no two nodes see the same {folder}; mount it on all of them"
             )));

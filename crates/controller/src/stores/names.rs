@@ -46,9 +46,19 @@ pub(super) struct Wish {
 
 /// Where one file may go, relative to the output folder.
 pub(super) struct Name {
+    thread: u64,
     /// If its task were the only one.
     alone: String,
     pub among_tasks: String,
+}
+
+/// Whose the file is that a store has under some name.
+#[derive(PartialEq)]
+enum Owner {
+    NoTask,
+    ThisTask,
+    /// Or it cannot be told.
+    Another,
 }
 
 impl Publisher<'_> {
@@ -63,7 +73,7 @@ impl Publisher<'_> {
             }
             for folder in unknown {
                 let maker = self.maker(&self.url_of(&folder)?).await?;
-                is_users.insert(folder, maker == Maker::Unknown);
+                is_users.insert(folder, matches!(maker, Maker::Unknown { .. } | Maker::Hidden));
             }
         }
         Ok(names)
@@ -77,22 +87,25 @@ impl Publisher<'_> {
     ) -> (Vec<Name>, BTreeSet<String>) {
         let (mut alone, mut among_tasks, mut unknown) =
             (OutputNames::default(), OutputNames::default(), BTreeSet::new());
+        // S3 has no folders, and no shell looks there. 8d25f939 guarded none, and its jobs keep to that.
+        let guards_folders = self.folder.bucket().is_none()
+            && !self.client.leader.decide_at_once(|state| state.predates_marks(self.job));
         let mut guard = |names: &mut OutputNames, name: &str, thread| {
             let first_unknown = OnceCell::new();
             let is_users = |folder: &Path| {
                 let folder = folder.to_string_lossy();
-                // S3 has no folders, and no shell looks there.
-                self.folder.bucket().is_none()
+                guards_folders
                     && known.get(&*folder).copied().unwrap_or_else(|| {
                         first_unknown.get_or_init(|| folder.into_owned());
                         true
                     })
             };
-            let parts = names.choose(name, &author(None, thread), is_users);
+            let parts = names.choose(name, &author(self.target.task, thread), is_users);
             unknown.extend(first_unknown.into_inner());
             parts.expect("it was chosen once before").join("/")
         };
         let names = Vec::from_iter(files.iter().map(|wish| Name {
+            thread: wish.thread,
             alone: guard(&mut alone, &wish.own, wish.thread),
             among_tasks: guard(&mut among_tasks, &wish.among_tasks, wish.thread),
         }));
@@ -107,27 +120,39 @@ impl Publisher<'_> {
         taken: &BTreeSet<String>,
     ) -> Result<(Url, Option<Claim<'_>>)> {
         let Some(task) = self.target.task else {
-            return Ok((self.url_of(&name.among_tasks)?, None));
+            let url = self.url_of(&name.among_tasks)?;
+            return self.outlast_rivals(&url).await.and(Ok((url, None)));
         };
-        if !taken.contains(&name.alone) {
-            let url = self.url_of(&name.alone)?;
-            if self.task_that_has(&url).await? == Some(task) {
-                return Ok((url, None));
+        let suffix = format!(".{}", author(Some(task), name.thread));
+        let set_apart = |name: &str| {
+            let (folders, last) = name.split_at(name.rfind('/').map_or(0, |at| at + 1));
+            format!("{folders}{}", with_suffix(last, &suffix))
+        };
+        let is_for_it =
+            |candidate: &String| *candidate == name.among_tasks || !taken.contains(candidate);
+        let mut candidate = name.among_tasks.clone();
+        // Its earlier file may be under either name, whichever is free by now.
+        for earlier in [set_apart(&name.alone), name.alone.clone()] {
+            let is_tried_anyway = earlier == name.alone && earlier == candidate;
+            if is_for_it(&earlier)
+                && !is_tried_anyway
+                && self.owner(&earlier, &suffix).await? == Owner::ThisTask
+            {
+                candidate = earlier;
+                break;
             }
         }
-        let suffix = format!(".{}", author(Some(task), 0));
-        let mut candidate = name.among_tasks.clone();
         for _ in 0..MOST_ROUNDS {
             let url = self.url_of(&candidate)?;
-            if candidate == name.among_tasks || !taken.contains(&candidate) {
+            if is_for_it(&candidate) {
                 let claim =
-                    self.client.leader.stores.claims.take(self.client.stores.tenant, &url).await;
-                if self.task_that_has(&url).await?.is_none_or(|other| other == task) {
+                    self.client.leader.stores.claims.take(&self.client.stores.access, &url).await;
+                self.outlast_rivals(&url).await?;
+                if self.owner(&candidate, &suffix).await? != Owner::Another {
                     return Ok((url, Some(claim)));
                 }
             }
-            let (folders, last) = candidate.split_at(candidate.rfind('/').map_or(0, |at| at + 1));
-            candidate = format!("{folders}{}", with_suffix(last, &suffix));
+            candidate = set_apart(&candidate);
         }
         Err(StoreError::Refused(format!("other tasks have every name for {:?}", name.alone)))
     }
@@ -136,7 +161,43 @@ impl Publisher<'_> {
         self.folder.join(name).map_err(StoreError::Refused)
     }
 
-    async fn task_that_has(&self, url: &Url) -> Result<Option<u32>> {
-        Ok(if let Maker::Writer { task, .. } = self.maker(url).await? { task } else { None })
+    async fn owner(&self, name: &str, own_suffix: &str) -> Result<Owner> {
+        Ok(match self.maker(&self.url_of(name)?).await? {
+            Maker::Nobody => Owner::NoTask,
+            // Credentials that may only write get this answer for every name.
+            Maker::Hidden if self.folder.bucket().is_some() => Owner::NoTask,
+            Maker::Hidden if name.ends_with(own_suffix) => Owner::NoTask,
+            Maker::Writer { task, .. } if task == self.target.task => Owner::ThisTask,
+            Maker::Writer { task: Some(_), .. } | Maker::Hidden => Owner::Another,
+            _ if name.ends_with(own_suffix) => Owner::ThisTask,
+            Maker::Unknown { modified_at } | Maker::Writer { modified_at, .. } => {
+                self.owner_of_unmarked(name, modified_at).await?
+            }
+        })
+    }
+
+    /// 8d25f939 marked no files, so this goes by which of its tasks had one of that name at that time.
+    async fn owner_of_unmarked(&self, name: &str, modified_at: i64) -> Result<Owner> {
+        let (leader, tenant) = (self.client.leader, self.client.stores.tenant);
+        let mut owner = Owner::NoTask;
+        for (array, tasks) in
+            leader.decide_at_once(|state| state.unmarked_publishers(tenant, modified_at))
+        {
+            let files = match leader.list_files(array.into()).await.map_err(StoreError::from) {
+                Ok((files, _)) => files,
+                Err(error) if error.may_pass() => return Err(error),
+                Err(_) => continue,
+            };
+            let has_it = |&task: &u32| {
+                files.of_task(Some(task)).any(|it| it.1.trim_start_matches("./") == name)
+            };
+            for task in tasks.into_iter().filter(has_it) {
+                if Some(task) == self.target.task {
+                    return Ok(Owner::ThisTask);
+                }
+                owner = Owner::Another;
+            }
+        }
+        Ok(owner)
     }
 }

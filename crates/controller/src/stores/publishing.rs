@@ -21,7 +21,8 @@ use std::{collections::BTreeSet, time::Duration};
 use tidewater_model::objects::{Maker, StoreError, Url};
 use tidewater_model::{JobId, JobRef, ThreadId, api::OutputFile};
 use tidewater_protocol::wire::stores::{Source, StoreOp, StoreReply};
-use tokio::time::timeout;
+use tokio::sync::SemaphorePermit;
+use tokio::time::{sleep, timeout};
 
 /// S3 takes at most this many parts, and all but the last must have 5 MiB.
 const MOST_PARTS: u64 = 10_000;
@@ -31,6 +32,7 @@ const FILES_AT_ONCE: usize = 16;
 const CLEAN_UP_WITHIN: Duration = Duration::from_secs(30);
 /// A store that stays away for longer is taken to be gone.
 const SWEEP_WITHIN: Duration = Duration::from_secs(7 * 24 * 3600);
+const LONGEST_SWEEP_PAUSE: Duration = Duration::from_secs(30);
 
 pub struct Publisher<'a> {
     pub client: StoreClient<'a>,
@@ -44,22 +46,33 @@ impl Publisher<'_> {
     pub async fn run(mut self) -> Result<()> {
         if self.folder.bucket().is_none() && self.client.stores.places.is_empty() {
             let places = self.client.find_places(self.folder).await?;
-            self.client
-                .leader
-                .decide(|state| state.record_places(self.job, places.clone()))
-                .await?;
-            self.client.writer.as_mut().expect("the job has an output").places = places;
+            self.record_places(places).await?;
         }
-        let attempt = || async {
-            self.publish_rest().await.map_err(|error| match error {
-                StoreError::Missing(url) => {
-                    StoreError::Unavailable(format!("the upload of {url} must begin again"))
+        loop {
+            let attempt = || async {
+                match self.publish_rest().await {
+                    Err(StoreError::Missing(url)) => Err(StoreError::Unavailable(format!(
+                        "the upload of {url} must begin again"
+                    ))),
+                    Err(unmounted @ StoreError::Unmounted(_)) => {
+                        self.client.prove_shared(self.folder).await.map(Some).or(Err(unmounted))
+                    }
+                    outcome => outcome.and(Ok(None)),
                 }
-                other => other,
-            })
-        };
-        tidewater_objects::retry(attempt, self.client.carries_on).await?;
+            };
+            let moved_to = tidewater_objects::retry(attempt, self.client.carries_on).await?;
+            let Some(places) = moved_to else { break };
+            // Its files may not have been moved with the folder.
+            self.record(|it| Publication { published_files: 0, ..it }).await?;
+            self.record_places(places).await?;
+        }
         sweep(&self.client, self.job, self.folder).await;
+        Ok(())
+    }
+
+    async fn record_places(&mut self, places: Vec<String>) -> Result<()> {
+        self.client.leader.decide(|state| state.record_places(self.job, places.clone())).await?;
+        self.client.writer.as_mut().expect("the job has an output").places = places;
         Ok(())
     }
 
@@ -139,20 +152,31 @@ impl Publisher<'_> {
 
     async fn is_published(&self, url: &Url) -> Result<bool> {
         let ours = Some(self.job.to_string());
-        Ok(matches!(self.maker(url).await?, Maker::Writer { tag, .. } if tag == ours))
+        match self.maker(url).await {
+            Err(error) if error.may_pass() => Err(error),
+            maker => Ok(matches!(maker, Ok(Maker::Writer { tag, .. }) if tag == ours)),
+        }
     }
 
-    async fn outlast_ended_jobs(&self, url: &Url) -> Result<()> {
-        let StoreClient { leader, stores, carries_on, .. } = self.client;
+    /// Waits until no other job's request can replace this file behind its back.
+    pub(super) async fn outlast_rivals(&self, url: &Url) -> Result<()> {
+        let client = &self.client;
         let look = || async {
-            match leader.decide_at_once(|state| state.has_abandoned_upload(&stores.access, url)) {
-                true => Err(StoreError::Unavailable(format!(
-                    "an ended job's upload of {url} is still open"
-                ))),
-                false => Ok(()),
+            while let Some(rival) =
+                client.leader.decide_at_once(|state| state.rival_upload(self.job, url))
+            {
+                // An ended job's own credentials may have expired.
+                if !rival.has_ended || url.bucket().is_none() {
+                    let whose = if rival.has_ended { "an ended" } else { "another" };
+                    return Err(StoreError::Unavailable(format!(
+                        "{whose} job's upload of {url} is still open"
+                    )));
+                }
+                abort(client, rival.job, url.clone(), rival.upload).await?;
             }
+            Ok(())
         };
-        tidewater_objects::retry(look, carries_on).await
+        tidewater_objects::retry(look, client.carries_on).await
     }
 
     async fn publish(
@@ -163,9 +187,9 @@ impl Publisher<'_> {
         segments: &[Segment],
     ) -> Result<()> {
         let (client, OutputFile { mode, folder_modes, .. }) = (&self.client, about);
-        self.outlast_ended_jobs(url).await?;
         let lane = &client.lane(url);
         let part_bytes = part_bytes(file.bytes);
+        let turns = (part_bytes / LEAST_PART_BYTES).min(PARTS_AT_ONCE as u64) as u32;
         let pieces = Pieces::new(client.leader.store.clone(), segments.into(), file.records);
         let cutter = Cutter { pieces, rest: None, left_bytes: file.bytes };
         let StoreReply::Id(upload) = &client.call(url, StoreOp::Begin { mode }).await? else {
@@ -176,18 +200,18 @@ impl Publisher<'_> {
             if cutter.left_bytes == 0 {
                 return Result::Ok(None);
             }
-            let permit = lane
-                .parts
-                .acquire_many((part_bytes / LEAST_PART_BYTES).min(PARTS_AT_ONCE as u64) as u32)
-                .await;
+            let turn = lane.parts.acquire_many(turns).await.expect("it is never closed");
             let (offset, contents) =
                 (nth as u64 * part_bytes, cutter.take(self, part_bytes).await?);
             let send = async move {
-                let reply = client
-                    .call(url, StoreOp::PutPart { upload: upload.clone(), nth, offset, contents })
-                    .await;
-                drop(permit);
-                if let StoreReply::Id(etag) = reply? { Ok((nth, etag)) } else { Err(odd_reply()) }
+                let held_bytes = contents.iter().map(held_bytes).sum();
+                let put = StoreOp::PutPart { upload: upload.clone(), nth, offset, contents };
+                match put_part(client, url, &put, held_bytes, turn).await? {
+                    StoreReply::Id(etag) => Ok((nth, etag)),
+                    _ => Err(StoreError::Unavailable(
+                        "no node gives a part of a file just now".into(),
+                    )),
+                }
             };
             Ok(Some((send.boxed(), (cutter, nth + 1))))
         });
@@ -207,24 +231,61 @@ impl Publisher<'_> {
     }
 }
 
-/// Closes whatever the job has open in its store.
+/// A part has no turn while it waits to be tried again, since the trouble may be its folder's alone.
+async fn put_part(
+    client: &StoreClient<'_>,
+    url: &Url,
+    put: &StoreOp,
+    held_bytes: u32,
+    turn: SemaphorePermit<'_>,
+) -> Result<StoreReply> {
+    let why = match client.attempt(url, put).await {
+        Err(why) if client.tries_again(&why) => why,
+        outcome => return outcome,
+    };
+    let (lane, turns) = (client.lane(url), turn.num_permits() as u32);
+    // Without room to wait in, its file begins again.
+    let _room = lane.waiting_bytes.try_acquire_many(held_bytes).or(Err(why))?;
+    drop(turn);
+    let attempt = || async {
+        let _turn = lane.parts.acquire_many(turns).await;
+        client.attempt(url, put).await
+    };
+    tidewater_objects::retry(attempt, |why| client.tries_again(why)).await
+}
+
+fn held_bytes(source: &Source) -> u32 {
+    (size_of::<Source>() + if let Source::Bytes(bytes) = source { bytes.len() } else { 0 }) as u32
+}
+
+/// Closes whatever the job has open in its store. A refusal closes nothing.
 pub async fn sweep(client: &StoreClient<'_>, job: JobId, folder: &Url) {
-    _ = timeout(SWEEP_WITHIN, abort_uploads(client, job)).await;
+    let insist = async {
+        let mut pause = Duration::from_secs(1);
+        while abort_uploads(client, job).await.is_err() {
+            sleep(pause).await;
+            pause = LONGEST_SWEEP_PAUSE.min(2 * pause);
+        }
+    };
+    _ = timeout(SWEEP_WITHIN, insist).await;
     _ = timeout(CLEAN_UP_WITHIN, client.call(folder, StoreOp::CleanUp)).await;
 }
 
 async fn abort_uploads(client: &StoreClient<'_>, job: JobId) -> Result<()> {
-    let abort = |(url, upload)| async move {
-        match client.call(&url, StoreOp::Abort { upload }).await {
-            Err(error) if error.may_pass() => Err(error),
-            _ => {
-                let close = |it: Publication| it.with_upload(&url, None);
-                Ok(client.leader.decide_at_once(|state| state.change_publication(job, close)))
-            }
-        }
-    };
     let open = client.leader.decide_at_once(|state| state.open_uploads(job));
-    futures::future::try_join_all(open.into_iter().map(abort)).await.map(drop)
+    let aborts = open.into_iter().map(|(url, upload)| abort(client, job, url, upload));
+    futures::future::join_all(aborts).await.into_iter().collect()
+}
+
+async fn abort(client: &StoreClient<'_>, job: JobId, url: Url, upload: String) -> Result<()> {
+    match client.call(&url, StoreOp::Abort { upload }).await {
+        Ok(_) | Err(StoreError::Missing(_)) => {}
+        Err(error) => return Err(error),
+    }
+    client
+        .leader
+        .decide_at_once(|state| state.change_publication(job, |it| it.with_upload(&url, None)));
+    Ok(())
 }
 
 fn part_bytes(file_bytes: u64) -> u64 {

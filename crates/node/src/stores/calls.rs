@@ -41,6 +41,7 @@ async fn carry_out(
         }
         StoreOp::Prepare => location.prepare(writer?).await.map(StoreReply::Place),
         StoreOp::Witness => location.witness(writer?).await.map(StoreReply::Place),
+        StoreOp::CheckMoved { from } => location.check_moved(from).await.and(Ok(Done)),
         StoreOp::Mounts => location.mounts().map(StoreReply::Mounts),
         StoreOp::CleanUp => location.clean_up(writer?).await.and(Ok(Done)),
         StoreOp::Begin { mode } => location.begin(writer?, mode).await.map(Id),

@@ -6,7 +6,7 @@
 mod marks;
 mod mounts;
 
-use crate::Listing;
+use crate::{Listing, versions::describe};
 use bytes::Bytes;
 use cap_std::fs::{
     Dir, DirBuilder, DirBuilderExt, Metadata, MetadataExt, OpenOptions, OpenOptionsExt,
@@ -21,6 +21,8 @@ use tidewater_model::objects::{Maker, Mount, Object, StoreError, Url, Writer};
 
 /// A writer's unfinished files lie in a folder that is named by its tag between these.
 const PARTIAL: [&str; 2] = [".tidewater-", ".partial"];
+/// Nodes with other uids may take over that folder. Nobody else can list it, or guess the names in it.
+const STAGING_MODE: u32 = 0o733;
 const NO_WAITING: i32 = libc::O_NONBLOCK | libc::O_NOCTTY;
 
 #[derive(Clone)]
@@ -87,6 +89,8 @@ impl SharedFile {
             let file = open(&root, &self.path_of(url), OpenOptions::new().read(true))?;
             io::Result::Ok(describe(url.clone(), &Metadata::from_file(&file)?, place))
         };
+        let path = self.path_of(&self.url);
+        afresh(&root, &path, || root.metadata(&path))?;
         if !self.url.is_folder() {
             return Ok(vec![examine(&self.url, &self.place_of_file(&root)?)?]);
         }
@@ -130,7 +134,8 @@ impl SharedFile {
         let root = self.open_root()?;
         let place = object.version.rsplit('@').next().unwrap_or_default();
         let read = || {
-            let file = open(&root, &self.path_of(&self.url), OpenOptions::new().read(true))?;
+            let path = self.path_of(&self.url);
+            let file = afresh(&root, &path, || open(&root, &path, OpenOptions::new().read(true)))?;
             let mut bytes = vec![0; (range.end - range.start) as usize];
             let read = file.read_exact_at(&mut bytes, range.start);
             // A write changes the file's times before its bytes, so this comes last.
@@ -153,33 +158,68 @@ impl SharedFile {
 
     pub fn prepare(&self, writer: Writer) -> io::Result<String> {
         let root = self.open_root()?;
-        make_folders(&root, &self.path_of(&writer.folder), &[])?;
-        // Nodes with other uids may take over. Nobody else can list it, or guess the names in it.
+        self.make_folders(&root, &self.path_of(&writer.folder), &[])?;
         root.create_dir_with(
             self.staging_path(&writer),
-            DirBuilder::new().recursive(true).mode(0o733),
+            DirBuilder::new().recursive(true).mode(STAGING_MODE),
         )?;
+        set_mode(&root, &self.staging_path(&writer), STAGING_MODE);
         self.witness(writer)
     }
 
     pub fn witness(&self, writer: Writer) -> io::Result<String> {
         let root = self.open_root()?;
-        root.open_dir(self.staging_path(&writer))?;
+        let staging = self.staging_path(&writer);
+        afresh(&root, &staging, || root.open_dir(&staging))?;
         mounts::place_of(&root, &self.path_of(&writer.folder))
     }
 
+    pub fn check_moved(&self, from: &[String]) -> io::Result<()> {
+        let (root, path) = (self.open_root()?, self.path_of(&self.url));
+        from.iter().try_for_each(|place| match mounts::has_moved(&root, &path, place)? {
+            true => Ok(()),
+            false => Err(not_mounted(&self.url)),
+        })
+    }
+
     pub fn maker(&self) -> io::Result<Maker> {
-        match marks::read(&self.open_root()?, &self.path_of(&self.url)) {
-            Ok(Some(mark)) => Ok(Maker::Writer { tag: None, task: mark.parse().ok() }),
-            Ok(None) => Ok(Maker::Unknown),
-            Err(error)
-                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) =>
-            {
-                Ok(Maker::Nobody)
-            }
-            Err(error) if error.raw_os_error() == Some(libc::EACCES) => Ok(Maker::Unknown),
-            Err(error) => Err(error),
-        }
+        let (root, path) = (self.open_root()?, self.path_of(&self.url));
+        let look = || {
+            let modified_at = afresh(&root, &path, || root.metadata(&path))?.mtime();
+            Ok(match marks::read(&root, &path)? {
+                Some(mark) => Maker::Writer { tag: None, task: mark.parse().ok(), modified_at },
+                None => Maker::Unknown { modified_at },
+            })
+        };
+        look().or_else(|error: io::Error| match error.raw_os_error() {
+            Some(libc::ENOENT | libc::ENOTDIR) => Ok(Maker::Nobody),
+            Some(libc::EACCES) => Ok(Maker::Hidden),
+            _ => Err(error),
+        })
+    }
+
+    fn mark(&self) -> Option<String> {
+        Some(self.writer.as_ref()?.task?.to_string())
+    }
+
+    /// Whether no node is known to reach `folder` over a network.
+    fn is_local(&self, root: &Dir, folder: &Path) -> io::Result<bool> {
+        let here = mounts::place_of(root, folder)?;
+        Ok(self
+            .writer
+            .iter()
+            .flat_map(|it| &it.places)
+            .chain([&here])
+            .all(|it| mounts::is_local(it)))
+    }
+
+    /// The innermost get `modes`, if they are new.
+    fn make_folders(&self, root: &Dir, path: &Path, modes: &[u16]) -> io::Result<()> {
+        let modes = modes.iter().copied().rev().chain(std::iter::repeat(0o777));
+        let missing = path.ancestors().take_while(|it| !root.is_dir(it));
+        Vec::from_iter(missing.zip(modes)).into_iter().rev().try_for_each(|(folder, mode)| {
+            marks::make_folder(root, folder, mode, self.is_local(root, folder)?)
+        })
     }
 
     /// An attempt that has been delayed can publish nothing after this.
@@ -193,11 +233,9 @@ impl SharedFile {
     pub fn begin(&self, writer: Writer, mode: u16) -> io::Result<String> {
         let path = self.staging_path(&writer).join(format!("{:032x}", rand::random::<u128>()));
         let mode = u32::from(mode) & 0o777 | 0o600;
-        open(
-            &self.open_root()?,
-            &path,
-            OpenOptions::new().write(true).create_new(true).mode(mode),
-        )?;
+        let root = self.open_root()?;
+        open(&root, &path, OpenOptions::new().write(true).create_new(true).mode(mode))?;
+        self.mark().iter().try_for_each(|mark| marks::begin(&root, &path, mark))?;
         Ok(path.display().to_string())
     }
 
@@ -224,9 +262,9 @@ impl SharedFile {
         let folder = path.with_file_name("");
         // A late attempt must not even make folders.
         root.metadata(&upload)?;
-        make_folders(&root, &folder, &folder_modes)?;
-        let task = self.writer.as_ref().and_then(|it| it.task).map(|it| it.to_string());
-        marks::write(&root, upload.as_ref(), &path, task.as_deref())?;
+        self.make_folders(&root, &folder, &folder_modes)?;
+        let is_local = self.is_local(&root, &folder)?;
+        marks::finish(&root, upload.as_ref(), &path, self.mark().as_deref(), is_local)?;
         root.rename(upload, &root, &path)?;
         sync_folder(&root.open_dir(folder)?)
     }
@@ -272,23 +310,42 @@ fn found<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
 }
 
 fn not_mounted(url: &Url) -> io::Error {
-    let why = format!("a node lacks the file system that had {url}; mount it there");
-    io::Error::other(StoreError::Node(why))
+    io::Error::other(StoreError::Unmounted(url.clone()))
 }
 
-/// The innermost get `modes`, if they are new.
-fn make_folders(root: &Dir, path: &Path, modes: &[u16]) -> io::Result<()> {
-    let modes = modes.iter().copied().rev().chain(std::iter::repeat(0o777));
-    let missing = path.ancestors().take_while(|it| !root.is_dir(it));
-    let missing = Vec::from_iter(missing.zip(modes));
-    missing.into_iter().rev().try_for_each(|(folder, mode)| marks::make_folder(root, folder, mode))
+/// NFS remembers that a name was absent until its folder is opened.
+fn afresh<T>(root: &Dir, path: &Path, look: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    if let Some(seen) = found(look())? {
+        return Ok(seen);
+    }
+    let folders = Vec::from_iter(path.ancestors().skip(1).filter(|it| !it.as_os_str().is_empty()));
+    _ = folders.into_iter().rev().any(|it| matches!(found(marks::open_any(root, it)), Ok(None)));
+    look()
 }
 
-/// One that may be written but not read cannot be opened for this.
+/// Overrules the umask, if the file system keeps modes and this node is the owner. A folder stays set-gid.
+fn set_mode(root: &Dir, path: &Path, mode: u32) {
+    let mut options = OpenOptions::new();
+    options.read(true).custom_flags(NO_WAITING | libc::O_NOFOLLOW);
+    if let Ok(file) = root.open_with(path, &options)
+        && let Ok(about) = file.metadata()
+    {
+        _ = rustix::fs::fchmod(file, Mode::from_raw_mode(mode | about.mode() & libc::S_ISGID));
+    }
+}
+
+/// One that may be written but not read cannot be opened for this, and some file systems sync no folders.
 fn sync_folder(folder: &Dir) -> io::Result<()> {
-    match folder.open(".") {
-        Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
-        opened => opened?.sync_all(),
+    match folder.open(".").and_then(|it| it.sync_all()) {
+        Err(error)
+            if matches!(
+                error.kind(),
+                ErrorKind::PermissionDenied | ErrorKind::InvalidInput | ErrorKind::Unsupported
+            ) =>
+        {
+            Ok(())
+        }
+        synced => synced,
     }
 }
 
@@ -300,11 +357,4 @@ fn open(root: &Dir, path: &Path, options: &mut OpenOptions) -> io::Result<File> 
         about if about.is_dir() => Err(refusal("it is a folder, so end its URL with `/`".into())),
         _ => Err(refusal("it is not an ordinary file".into())),
     }
-}
-
-fn describe(url: Url, about: &Metadata, place: &str) -> Object {
-    // A program can set the time of modification back, but not the time of change.
-    let times = [about.mtime(), about.mtime_nsec(), about.ctime(), about.ctime_nsec()];
-    let version = format!("{}@{place}", times.map(|time| time.to_string()).join("."));
-    Object { url, bytes: about.len(), modified_at: about.mtime(), version }
 }

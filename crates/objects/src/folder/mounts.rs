@@ -1,6 +1,7 @@
 //! What this node has mounted, by which a real folder is told from a bare mount point.
 
 use cap_std::fs::{Dir, MetadataExt};
+use rustix::fs::{Mode, OFlags, openat};
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use tidewater_model::objects::{Mount, Url};
@@ -12,6 +13,13 @@ const REMOTE: [&str; 15] = [
 ];
 /// The magic numbers of FUSE, CIFS, SMB2 and 9P, which may number inodes anew at each mount.
 const RENUMBERING: [i64; 4] = [0x6573_5546, 0xff53_4d42, 0xfe53_4d42, 0x0102_1997];
+/// Those of ext4, XFS, Btrfs, ZFS, tmpfs and overlayfs, as a place begins with them.
+const LOCAL: [&str; 6] = ["ef53:", "58465342:", "9123683e:", "2fc12fc1:", "1021994:", "794c7630:"];
+
+/// Whether a node reaches the place with no network's protocol between.
+pub fn is_local(place: &str) -> bool {
+    LOCAL.iter().any(|kind| place.starts_with(kind))
+}
 
 /// Those above and below `root`. No file system is asked, so this cannot hang.
 pub fn around(root: &Url) -> io::Result<Vec<Mount>> {
@@ -31,6 +39,42 @@ pub fn around(root: &Url) -> io::Result<Vec<Mount>> {
 
 /// Names the file system that has, or would have, the folder at `path`. Nodes that mount it alike give one name.
 pub fn place_of(root: &Dir, path: &Path) -> io::Result<String> {
+    let (top, depth) = top_of(root, path)?;
+    let kind = rustix::fs::fstatfs(&top)?.f_type;
+    let number =
+        if RENUMBERING.contains(&kind) { depth_in_mount(&top)? } else { top.dir_metadata()?.ino() };
+    Ok(format!("{kind:x}:{depth}:{number}"))
+}
+
+/// Whether the folder at `path` is more than an unmounting of the `former` place would leave: either something
+/// is mounted there again, or the folder exists though it lay inside.
+pub fn has_moved(root: &Dir, path: &Path, former: &str) -> io::Result<bool> {
+    let former_depth = former.split(':').nth(1).and_then(|it| it.parse().ok()).unwrap_or(0);
+    let (top, depth) = top_of(root, path)?;
+    let lay_inside = path.iter().filter(|&part| part != ".").count() > former_depth;
+    Ok(if lay_inside {
+        root.is_dir(path)
+    } else {
+        depth == former_depth && depth_in_mount(&top)? == 0
+    })
+}
+
+/// How many folders above this one are on its file system.
+fn depth_in_mount(folder: &Dir) -> io::Result<u64> {
+    let (mut folder, mut depth) = (folder.try_clone()?, 0);
+    loop {
+        let above =
+            Dir::from(openat(&folder, "..", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?);
+        let (inner, outer) = (folder.dir_metadata()?, above.dir_metadata()?);
+        if inner.dev() != outer.dev() || inner.ino() == outer.ino() {
+            return Ok(depth);
+        }
+        (folder, depth) = (above, depth + 1);
+    }
+}
+
+/// The outermost folder from `root` down that is on the file system of `path`, and how far down that is.
+fn top_of(root: &Dir, path: &Path) -> io::Result<(Dir, usize)> {
     let top = root.dir_metadata()?;
     let (mut mount, mut device, mut depth) = (root.try_clone()?, top.dev(), 0);
     let folders = Vec::from_iter(path.ancestors().filter(|it| !it.as_os_str().is_empty()));
@@ -44,7 +88,5 @@ pub fn place_of(root: &Dir, path: &Path) -> io::Result<String> {
             (mount, device, depth) = (folder, its_device, nth);
         }
     }
-    let kind = rustix::fs::fstatfs(&mount)?.f_type;
-    let inode = if RENUMBERING.contains(&kind) { 0 } else { mount.dir_metadata()?.ino() };
-    Ok(format!("{kind:x}:{depth}:{inode}"))
+    Ok((mount, depth))
 }

@@ -162,15 +162,19 @@ impl S3Object {
 
     pub async fn maker(&self) -> Result<Maker> {
         let head = GetOptions { head: true, ..<_>::default() };
-        match self.explained(self.bucket.get_opts(&self.key, head).await) {
+        let reply = self.bucket.get_opts(&self.key, head).await;
+        let rejection =
+            reply.as_ref().err().and_then(|it| cause_of(it).downcast_ref::<Rejection>());
+        let is_forbidden = rejection.is_some_and(|it| it.status == 403);
+        match self.explained(reply) {
             Ok(reply) => Ok(Maker::Writer {
                 tag: reply.attributes.get(&TAG).map(|it| it.to_string()),
                 task: reply.attributes.get(&TASK).and_then(|it| it.parse().ok()),
+                modified_at: reply.meta.last_modified.timestamp(),
             }),
             Err(StoreError::Missing(_)) => Ok(Maker::Nobody),
-            Err(error) if error.may_pass() => Err(error),
-            // The tenant may be allowed only to write.
-            Err(_) => Ok(Maker::Unknown),
+            Err(StoreError::Refused(_)) if is_forbidden => Ok(Maker::Hidden),
+            Err(error) => Err(error),
         }
     }
 
@@ -199,8 +203,15 @@ impl S3Object {
         self.explained(self.bucket.complete_multipart(&self.key, &upload, parts).await).map(drop)
     }
 
+    /// Without the right to abort, the first part is replaced, after which no request has the ETags to complete it.
     pub async fn abort(&self, upload: String) -> Result<()> {
-        self.explained(self.bucket.abort_multipart(&self.key, &upload).await)
+        match self.explained(self.bucket.abort_multipart(&self.key, &upload).await) {
+            Err(StoreError::Refused(_)) => {
+                let noise = Bytes::from_owner(rand::random::<[u8; 16]>());
+                self.put_part(upload, 0, 0, vec![noise]).await.map(drop)
+            }
+            outcome => outcome,
+        }
     }
 
     fn explained<T>(&self, outcome: object_store::Result<T>) -> Result<T> {
@@ -231,9 +242,12 @@ fn without_folders(mut files: Vec<Object>) -> Vec<Object> {
     files
 }
 
+fn cause_of<'a>(error: &'a (dyn Error + 'static)) -> &'a (dyn Error + 'static) {
+    std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error)
+}
+
 fn explain(url: &Url, error: &(dyn Error + 'static)) -> StoreError {
-    let causes = std::iter::successors(Some(error), |&error| error.source());
-    let cause = causes.last().unwrap_or(error);
+    let cause = cause_of(error);
     if cause.is::<http_body_util::LengthLimitError>() {
         return StoreError::Refused(format!("{url}: the store's reply is too long"));
     }

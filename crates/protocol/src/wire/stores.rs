@@ -31,6 +31,10 @@ pub enum StoreOp {
     CleanUp,
     /// Looks for what another node has prepared.
     Witness,
+    /// Fails unless the folder looks as if it was moved here from these places.
+    CheckMoved {
+        from: Vec<String>,
+    },
     Maker,
     Begin {
         mode: u16,

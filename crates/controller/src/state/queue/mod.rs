@@ -64,7 +64,7 @@ impl State {
     pub(super) fn review_readiness(&mut self, id: JobId) {
         let is_startable = self.jobs[&id].startable() > 0;
         if is_startable {
-            self.list_inputs(id);
+            self.list_if_overdue(id);
         }
         let is_ready = is_startable && self.wait_for_stores(id).is_none();
         let job = &self.jobs[&id];
@@ -151,6 +151,10 @@ impl State {
             Grant::Refused(reason) => {
                 was_turned_away = true;
                 (format!("it waits for other jobs to end: {reason}"), RECALL_EVERY)
+            }
+            Grant::Granted(_) if !self.list_for_start(id) => {
+                self.ledger.remove_job(runner);
+                ("its inputs are being listed".into(), Duration::ZERO)
             }
             Grant::Granted(_) => {
                 self.queue.refusals.remove(&(tenant, id));
