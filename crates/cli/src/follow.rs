@@ -53,6 +53,10 @@ impl Printer {
     pub fn print(mut self, client: &Client, job: JobRef, follow: bool) -> Result<()> {
         let read = client.read_log(job, follow, |record| self.record(record));
         self.status.retire();
+        if let Ok(false) = read {
+            // The rest of each unfinished line may still come.
+            return Ok(());
+        }
         let mut labelled_rests = self.unfinished.unwrap_or_default().into_iter();
         let mut rests = self.merged.into_iter();
         let screen = |stream| Screen { status: &self.status, stream };
@@ -115,8 +119,8 @@ fn labelled((task, thread): Author, text: &[u8]) -> Vec<u8> {
 
 fn write(stream: LogStream, bytes: &[u8]) -> io::Result<()> {
     match stream {
-        LogStream::Stdout => io::stdout().write_all(bytes).and_then(|()| io::stdout().flush()),
-        LogStream::Stderr => io::stderr().write_all(bytes),
+        LogStream::Stdout => show::write_all(io::stdout().lock(), bytes),
+        LogStream::Stderr => show::write_all(io::stderr().lock(), bytes),
     }
 }
 

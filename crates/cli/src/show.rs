@@ -2,10 +2,13 @@
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::Errno;
 use serde::Serialize;
 use std::{
     fmt::{Debug, Display},
-    io::{self, Write},
+    io,
+    os::fd::AsFd,
     time::Duration,
 };
 use tidewater_model::units::Elapsed;
@@ -51,9 +54,24 @@ pub fn table<const N: usize>(rows: Vec<[String; N]>) -> String {
     lines.collect::<Vec<_>>().join("\n")
 }
 
+/// Waits for room, even if another process that shares the stream has made it non-blocking, as ssh does.
+pub fn write_all(stream: impl AsFd, mut bytes: &[u8]) -> io::Result<()> {
+    while !bytes.is_empty() {
+        match rustix::io::write(&stream, bytes) {
+            Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+            Ok(len) => bytes = &bytes[len..],
+            Err(Errno::AGAIN | Errno::INTR) => {
+                _ = poll(&mut [PollFd::new(&stream, PollFlags::OUT)], None)
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
+}
+
 /// Unlike `println!`, does not panic when the reader has gone.
 pub fn line(text: impl Display) -> Result<()> {
-    Ok(writeln!(io::stdout(), "{text}")?)
+    Ok(write_all(io::stdout().lock(), format!("{text}\n").as_bytes())?)
 }
 
 /// A remark of Tidewater's own, marked as such, on stderr.
@@ -61,7 +79,7 @@ pub fn note(text: impl Display) {
     // Tenants choose some of these words, such as why a job failed.
     let text = text.to_string().replace(|it: char| it.is_control() && it != '\n', "?");
     // There is nowhere left to report a failure.
-    let _ = writeln!(io::stderr(), "tidewater: {text}");
+    let _ = write_all(io::stderr().lock(), format!("tidewater: {text}\n").as_bytes());
 }
 
 pub fn or_dash(value: Option<impl Display>) -> String {

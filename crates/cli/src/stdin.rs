@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::pipe::{SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, tee};
 use std::fs::{self, File, Metadata};
-use std::io::{self, IsTerminal, Seek};
+use std::io::{self, IsTerminal, Read, Seek};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -126,7 +126,7 @@ fn twin_of(pipe: &File) -> io::Result<File> {
     Ok(OwnedFd::from(reader).into())
 }
 
-fn copy(mut from: File, scratch: &Path) -> Result<Stdin> {
+fn copy(from: File, scratch: &Path) -> Result<Stdin> {
     let (_copying, copied) = mpsc::channel::<()>();
     thread::spawn(move || {
         if copied.recv_timeout(EXPLAIN_AFTER) == Err(RecvTimeoutError::Timeout) {
@@ -135,8 +135,24 @@ fn copy(mut from: File, scratch: &Path) -> Result<Stdin> {
     });
     let path =
         scratch.join(if from.metadata()?.is_file() { STDIN_FILE_NAME } else { STDIN_PIPE_NAME });
-    let bytes = io::copy(&mut from, &mut File::create(&path)?);
+    let bytes = io::copy(&mut Blocking(from), &mut File::create(&path)?);
     let bytes =
         bytes.with_context(|| format!("cannot copy standard input to {}", path.display()))?;
     Ok(if bytes == 0 { Stdin::Empty } else { Stdin::File(path) })
+}
+
+/// Waits for bytes, even if another process that shares the file has made it non-blocking.
+struct Blocking(File);
+
+impl Read for Blocking {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        loop {
+            match self.0.read(buffer) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    poll(&mut [PollFd::new(&self.0, PollFlags::IN)], None)?;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
 }

@@ -251,7 +251,7 @@ impl Controller {
     }
 }
 
-fn read(response: Response<Body>) -> Result<Vec<u8>, Failure> {
+pub(crate) fn read(response: Response<Body>) -> Result<Vec<u8>, Failure> {
     Ok(response.into_body().into_with_config().read_to_vec()?)
 }
 

@@ -13,6 +13,7 @@
 //! ```
 
 mod config;
+mod download;
 mod error;
 mod http;
 mod image;

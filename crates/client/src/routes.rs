@@ -4,13 +4,11 @@
 
 use crate::{
     Client, Error, Lines,
-    http::{Failure, LONG_SILENCE, SILENCE, escape, parse},
+    http::{SILENCE, escape, parse, read},
 };
 use std::{
     fmt::Display,
-    fs::File,
-    io::{self, Read, Seek, Write},
-    path::Path,
+    io,
     time::{Duration, Instant},
 };
 use tidewater_model::api::{
@@ -115,24 +113,43 @@ impl Client {
 
     /// The output after `offset`, waiting up to `at_most` if there is none yet.
     pub fn log(&self, job: impl Display, offset: u64, at_most: Duration) -> Result<LogPage, Error> {
+        Ok(self.log_and_its_end(job, offset, at_most)?.0)
+    }
+
+    /// Earlier releases do not say where the log ends.
+    fn log_and_its_end(
+        &self,
+        job: impl Display,
+        offset: u64,
+        at_most: Duration,
+    ) -> Result<(LogPage, Option<u64>), Error> {
         let path = format!("jobs/{}/log?offset={offset}&{}", escape(job), wait(at_most));
-        LogPage::decode(&self.bytes(Method::GET, &path)?)
-            .map_err(|error| Error::BadReply(error.to_string()))
+        let (end, page) = self.retry(|controller| {
+            let response = controller.send(Method::GET, &path, &[], SILENCE)?;
+            let end = response.headers().get(LogPage::END_HEADER);
+            Ok((end.and_then(|it| it.to_str().ok()?.parse().ok()), read(response)?))
+        })?;
+        Ok((LogPage::decode(&page).map_err(|error| Error::BadReply(error.to_string()))?, end))
     }
 
     /// Gives `sink` each record once, in order: those so far, or with `follow` all of them.
+    /// Returns whether the job has ended, so that no more can come.
     pub fn read_log(
         &self,
         job: impl Display,
         follow: bool,
         mut sink: impl FnMut(&LogRecord) -> io::Result<()>,
-    ) -> Result<(), Error> {
-        let mut offset = 0;
+    ) -> Result<bool, Error> {
+        let (mut offset, mut first_end) = (0, None);
         loop {
-            let page = self.log(&job, offset, if follow { POLL } else { Duration::ZERO })?;
+            let (page, end) =
+                self.log_and_its_end(&job, offset, if follow { POLL } else { Duration::ZERO })?;
             page.records.iter().try_for_each(&mut sink).map_err(Error::Output)?;
-            if page.ended || (!follow && page.next_offset == offset) {
-                return Ok(());
+            first_end = first_end.or(end);
+            let has_caught_up =
+                page.next_offset == offset || first_end.is_some_and(|end| page.next_offset >= end);
+            if page.ended || (!follow && has_caught_up) {
+                return Ok(page.ended);
             }
             offset = page.next_offset;
         }
@@ -157,39 +174,6 @@ impl Client {
     /// The files of those of an array's tasks that have lost no output.
     pub fn files_of_intact_tasks(&self, job: impl Display) -> Result<Vec<OutputFile>, Error> {
         self.get(&format!("jobs/{}/files?intact_tasks=true", escape(job)))
-    }
-
-    /// Copies one of [`Client::files`] to the path `to`, with holes where it has only zeros, and syncs it.
-    pub fn download(&self, job: impl Display, file: &OutputFile, to: &Path) -> Result<(), Error> {
-        let task = file.task.map_or(String::new(), |index| format!("&task={index}"));
-        let path = format!(
-            "jobs/{}/file?thread={}&name={}{task}",
-            escape(job),
-            file.thread,
-            escape(&file.name)
-        );
-        let (mut buffer, zeros) = (vec![0; 1 << 18], vec![0; 1 << 18]);
-        self.retry(|controller| {
-            let response = controller.send(Method::GET, &path, &[], LONG_SILENCE)?;
-            let mut from = response.into_body().into_reader();
-            let mut copy = File::create(to).map_err(Error::file(to))?;
-            loop {
-                match from.read(&mut buffer) {
-                    Ok(0) => {
-                        let ended = copy.stream_position().and_then(|len| copy.set_len(len));
-                        // A network disk tells of a failed write only now.
-                        return Ok(ended
-                            .and_then(|()| copy.sync_all())
-                            .map_err(Error::file(to))?);
-                    }
-                    Ok(len) if buffer[..len] == zeros[..len] => {
-                        copy.seek_relative(len as i64).map_err(Error::file(to))?
-                    }
-                    Ok(len) => copy.write_all(&buffer[..len]).map_err(Error::file(to))?,
-                    Err(error) => return Err(Failure::Passing(error.to_string())),
-                }
-            }
-        })
     }
 
     pub fn threads(&self, job: impl Display) -> Result<Vec<ThreadInfo>, Error> {

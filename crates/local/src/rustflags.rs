@@ -9,6 +9,9 @@ use std::path::{Path, PathBuf};
 use std::{env, fs};
 use toml::{Table, Value};
 
+/// Cargo itself reports files that include one another.
+const DEEPEST_INCLUDE: usize = 12;
+
 /// What to put after `options`, so that cargo, run in `dir`, passes `flags` as well as the project's own.
 pub fn options_to_add(
     dir: &Path,
@@ -43,15 +46,32 @@ fn configuration(dir: &Path, options: &[&str]) -> Result<Vec<Table>> {
         "--config" => options.get(at + 1).copied(),
         option => option.strip_prefix("--config="),
     });
-    let settings = settings.map(|it| fs::read_to_string(dir.join(it)).unwrap_or(it.into()));
+    let settings = settings.flat_map(|it| match dir.join(it) {
+        file if file.is_file() => from_file(&file, 0),
+        _ => with_included(it, &dir, 0),
+    });
 
     let home = env::var_os("CARGO_HOME").map(PathBuf::from);
     let home = home.or_else(|| Some(env::home_dir()?.join(".cargo")));
     let files = dir.ancestors().map(|it| it.join(".cargo")).chain(home).filter_map(|folder| {
-        let mut names = ["config", "config.toml"].into_iter();
-        names.find_map(|name| fs::read_to_string(folder.join(name)).ok())
+        ["config", "config.toml"].into_iter().map(|name| folder.join(name)).find(|it| it.is_file())
     });
-    Ok(settings.chain(files).filter_map(|text| text.parse().ok()).collect())
+    Ok(settings.chain(files.flat_map(|it| from_file(&it, 0))).collect())
+}
+
+fn from_file(path: &Path, depth: usize) -> Vec<Table> {
+    with_included(&fs::read_to_string(path).unwrap_or_default(), &path.with_file_name(""), depth)
+}
+
+/// A file prevails over those that it includes, and a later one of those over an earlier.
+fn with_included(text: &str, folder: &Path, depth: usize) -> Vec<Table> {
+    let table: Table = text.parse().unwrap_or_default();
+    let listed = table.get("include").and_then(Value::as_array).filter(|_| depth < DEEPEST_INCLUDE);
+    let paths =
+        listed.into_iter().flatten().rev().filter_map(|it| it.get("path").unwrap_or(it).as_str());
+    let mut tables = Vec::from_iter(paths.flat_map(|it| from_file(&folder.join(it), depth + 1)));
+    tables.insert(0, table);
+    tables
 }
 
 /// The `rustflags` of each table that sets them, merged as cargo does it.

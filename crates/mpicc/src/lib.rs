@@ -3,6 +3,7 @@
 
 mod kit;
 mod linkage;
+mod response_files;
 
 use anyhow::Result;
 use std::{env, ffi::OsString, process::Command};
@@ -34,7 +35,7 @@ impl Language {
     }
 
     /// The compiler's command for the user's arguments.
-    pub fn command(self, arguments: &[OsString]) -> Result<Command> {
+    pub fn command(self, given: &[OsString]) -> Result<Command> {
         let (compiler, kit) = (self.compiler(), kit::unpack()?);
         let mut command = Command::new(&compiler);
         // First, so that it wins over another MPI's folder that a Makefile names.
@@ -47,7 +48,10 @@ impl Language {
             command.arg("-fallow-argument-mismatch");
         }
         let among = |argument: &OsString, options: &[&str]| options.iter().any(|it| argument == it);
-        command.args(linkage::overrule(arguments)).env_remove("LD_RUN_PATH");
+        let arguments = response_files::expand(given);
+        let kept = linkage::overrule(&arguments);
+        // A response file may hold more than a command can, so it stays one if it needs no change.
+        command.args(if kept == arguments { given } else { &kept }).env_remove("LD_RUN_PATH");
         let only_asks = arguments.len() <= 1 && arguments.iter().all(|it| among(it, &["-v"]));
         if !only_asks && !arguments.iter().any(|argument| among(argument, &NOT_LINKING)) {
             command.args(["-static-pie", "-Wl,--gc-sections", "-lmpi"]);

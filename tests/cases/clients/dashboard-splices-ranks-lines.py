@@ -4,7 +4,6 @@
 Output merges by whole lines (N6), and the dashboard shows the cluster's state (O12). The page has lines that no rank printed,
 with one rank's label and another's digits, where `tidewater logs` is right. CONTROL=1 flushes after each line.
 """
-# Expected to fail.
 import html
 import os
 import re

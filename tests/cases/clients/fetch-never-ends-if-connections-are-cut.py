@@ -4,7 +4,6 @@
 `fetch` gets a job's files, and any request may be repeated (C2, F5). But each repeat starts at byte 0, and the route has no
 offset or Range, so the file can never be had, and nothing is said for ten minutes. CONTROL=1 cuts nothing.
 """
-# Expected to fail.
 import os
 import time
 
@@ -28,4 +27,5 @@ with Cluster(nodes=2) as cluster:
     job = cluster.detach("dd", "--", "if=/dev/urandom", "of=result", "bs=1M", "count=16", "iflag=fullblock")
     cluster.call("wait", job)
     status, _, err = cluster.call("fetch", job, config=linked(cluster, new_connection), limit=45)
-verdict(status == 0 and (SCRATCH / "result").exists(), f"fetch gave {status} after {sum(carried) >> 20} MiB had crossed, and said {err!r}")
+    cluster.call("fetch", "--output-dir", "direct", job)
+verdict(status == 0 and (SCRATCH / "result").read_bytes() == (SCRATCH / "direct/result").read_bytes(), f"fetch gave {status} after {sum(carried) >> 20} MiB had crossed, and said {err!r}")

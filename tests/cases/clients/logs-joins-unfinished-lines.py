@@ -4,7 +4,6 @@
 Output merges by whole lines, and "an unfinished line shows only once it or the job ends" (N6). The last line here is a number
 that no rank printed, made of every rank's unfinished line, and a later `logs` takes it back (F4). CONTROL=1 flushes.
 """
-# Expected to fail.
 import os
 import time
 

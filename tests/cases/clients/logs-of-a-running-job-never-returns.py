@@ -4,7 +4,6 @@
 That prints the output so far and returns; only -f keeps printing until the job ends (C4, C6, `help logs`). Here it follows the
 job for as long as that runs, so `logs JOB | tail` hangs. CONTROL=1 leaves out the delay.
 """
-# Expected to fail.
 import os
 import time
 

@@ -4,7 +4,6 @@
 MPI programs work once they are compiled again (S9). This one links with no warning, and crashes before `main`.
 CONTROL=1 gives the same option on the command line.
 """
-# Expected to fail.
 import os
 
 from rig import SCRATCH, Cluster, build, verdict

@@ -7,7 +7,7 @@ use crate::state::State;
 use crate::store::PIECE_BYTES;
 use axum::body::Body;
 use axum::extract::{Path, Query};
-use axum::http::header;
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use futures::TryStreamExt;
 use serde::Deserialize;
@@ -48,7 +48,7 @@ pub async fn log(
     Path(job): Path<String>,
     Query(Position { offset }): Query<Position>,
     Query(patience): Query<Patience>,
-) -> Result<Vec<u8>> {
+) -> Result<impl IntoResponse> {
     let deadline = patience.deadline();
     loop {
         let look = |state: &mut State, it: JobRef| {
@@ -73,7 +73,8 @@ pub async fn log(
             records.extend(wanted.map(|it| LogRecord { task: it.task.xor(task), ..it }));
         }
         let ended = ended && reader.offset >= span.end;
-        return Ok(LogPage { next_offset: reader.offset, ended, records }.encode());
+        let page = LogPage { next_offset: reader.offset, ended, records };
+        return Ok(([(LogPage::END_HEADER, span.end)], page.encode()));
     }
 }
 
@@ -114,6 +115,7 @@ pub async fn file(
     caller: Caller,
     Path(job): Path<String>,
     Query(FileName { task, thread, name }): Query<FileName>,
+    headers: HeaderMap,
 ) -> Result<impl IntoResponse> {
     let (job, task) = caller.with_job(&job, |_, it| (it.job, it.task.or(task))).await?;
     let (leader, store) = (&caller.leader, &caller.leader.store);
@@ -130,6 +132,10 @@ pub async fn file(
         })?;
     file.check_size(&name).map_err(Error::Lost)?;
 
+    // A file that is delivered anew has other records.
+    let version = format!("\"{}-{}\"", file.records.first().unwrap_or(&0), file.bytes);
+    let start = resumed_at(&headers, &version).filter(|&it| it < file.bytes).unwrap_or(0);
+
     // Once the header has gone, a client cannot tell lost output from a broken connection.
     Reader::new(store.clone(), segments.clone(), 0).check_readable(&file.records).await?;
     let pieces_in = |records| Pieces::new(store.clone(), segments.clone(), records);
@@ -137,13 +143,32 @@ pub async fn file(
     let pieces = futures::stream::try_unfold(pieces_in(file.records), async |mut pieces| {
         Ok::<_, Error>(pieces.next().await?.map(|piece| (piece, pieces)))
     });
+    let mut unwanted_bytes = start;
+    let pieces =
+        pieces.try_filter_map(move |it| std::future::ready(Ok(it.skip(&mut unwanted_bytes))));
     let leader = leader.clone();
     let reads = pieces.map_ok(move |piece| {
         let leader = leader.clone();
         async move { piece.read(&leader, job).await }
     });
+    let range = || format!("bytes {start}-{}/{}", file.bytes - 1, file.bytes);
     Ok((
-        [(header::CONTENT_LENGTH, file.bytes)],
+        if start > 0 { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK },
+        (start > 0).then(|| [(header::CONTENT_RANGE, range())]),
+        [(header::CONTENT_LENGTH, (file.bytes - start).to_string()), (header::ETAG, version)],
         Body::from_stream(reads.try_buffered(READS_AT_ONCE)),
     ))
+}
+
+/// Where a download goes on, if it began with this version of the file. Other kinds of range get all of it.
+fn resumed_at(headers: &HeaderMap, version: &str) -> Option<u64> {
+    headers.get(header::IF_RANGE).filter(|it| *it == version)?;
+    headers
+        .get(header::RANGE)?
+        .to_str()
+        .ok()?
+        .strip_prefix("bytes=")?
+        .strip_suffix('-')?
+        .parse()
+        .ok()
 }

@@ -108,6 +108,22 @@ impl Pieces {
 }
 
 impl Piece {
+    /// What is left of it after so many bytes, from which it takes those that it had.
+    pub fn skip(self, unwanted_bytes: &mut u64) -> Option<Self> {
+        let len = match &self {
+            Self::Bytes(bytes) => bytes.len(),
+            Self::Zeros(len) => *len,
+            Self::Chunk(_, range) => range.len(),
+        };
+        let skipped = len.min(*unwanted_bytes as usize);
+        *unwanted_bytes -= skipped as u64;
+        (skipped < len).then(|| match self {
+            Self::Bytes(bytes) => Self::Bytes(bytes.slice(skipped..)),
+            Self::Zeros(len) => Self::Zeros(len - skipped),
+            Self::Chunk(id, range) => Self::Chunk(id, range.start + skipped..range.end),
+        })
+    }
+
     pub async fn read(self, leader: &Leader, job: JobId) -> Result<Bytes> {
         let (bytes, range) = match self {
             Self::Bytes(bytes) => return Ok(bytes),

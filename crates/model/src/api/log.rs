@@ -47,6 +47,9 @@ impl LogRecord {
 const HAS_TASK: u8 = 128;
 
 impl LogPage {
+    /// The header of a page's reply that has the offset at which the log ends so far.
+    pub const END_HEADER: &str = "tidewater-log-end";
+
     pub fn encode(&self) -> Vec<u8> {
         let mut page = self.next_offset.to_le_bytes().to_vec();
         page.push(self.ended.into());
