@@ -3,7 +3,8 @@
 use crate::show;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock, Mutex};
 use std::{io, process, thread, time::Duration};
 use tidewater_client::{Client, Error};
 use tidewater_model::{JobId, api::STATUS_CANCELLED};
@@ -11,6 +12,15 @@ use tidewater_model::{JobId, api::STATUS_CANCELLED};
 /// For how long further signals are part of the first request. `timeout` signals its child, and then its group.
 const ECHO_OF_SIGINT: Duration = Duration::from_millis(500);
 const ECHO_OF_SIGTERM: Duration = Duration::from_secs(10);
+
+static HAS_HAD_SIGINT: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+
+/// A shell goes on with its script after Ctrl-C, unless the command dies of that signal.
+pub fn die_if_interrupted() {
+    if HAS_HAD_SIGINT.load(Ordering::SeqCst) {
+        _ = signal_hook::low_level::emulate_default_handler(SIGINT);
+    }
+}
 
 /// Cancels a job only once, since a second cancel would not wait for its files to be safe. One Ctrl-C
 /// can give two reasons, by also ending whoever reads the output.
@@ -29,6 +39,7 @@ struct State {
 impl Canceller {
     /// The first interrupt cancels. The second says `parting`, and exits.
     pub fn on_interrupts(client: Client, parting: String) -> io::Result<Self> {
+        signal_hook::flag::register(SIGINT, HAS_HAD_SIGINT.clone())?;
         let mut interrupts = Signals::new([SIGINT, SIGTERM])?;
         let this = Self { client, state: Arc::default() };
         let canceller = this.clone();
@@ -50,6 +61,7 @@ impl Canceller {
             show::note("interrupt again to leave without waiting");
             interrupts.forever().next();
             show::note(parting);
+            die_if_interrupted();
             process::exit(STATUS_CANCELLED.into());
         });
         Ok(this)

@@ -185,13 +185,15 @@ fn main() -> ExitCode {
                 });
             }
         };
-    ExitCode::from(command.run().unwrap_or_else(|error| {
+    let status = command.run().unwrap_or_else(|error| {
         if is_broken_pipe(&error) {
             return STATUS_BROKEN_PIPE;
         }
         show::note(format_args!("{error:#}"));
         STATUS_TIDEWATER_FAILED
-    }))
+    });
+    interrupts::die_if_interrupted();
+    ExitCode::from(status)
 }
 
 impl Command {

@@ -4,8 +4,7 @@
 
 use crate::interrupts::Canceller;
 use crate::private_cluster::PrivateCluster;
-use crate::stdin::{self, Stdin};
-use crate::{fetch, follow, is_broken_pipe, show};
+use crate::{fetch, follow, is_broken_pipe, show, stdin};
 use anyhow::{Context, Result, ensure};
 use std::{
     collections::BTreeMap,
@@ -135,7 +134,7 @@ impl Args {
             urls.map(|it| it.to_string_lossy().parse::<Url>()).collect();
         let remote_inputs = remote_inputs.map_err(anyhow::Error::msg)?;
         let scratch = private_folder()?;
-        let mut stdin = stdin::prepare(self.stdin.as_deref(), self.detach, scratch.path())?;
+        let stdin = stdin::prepare(self.stdin.as_deref(), self.detach, scratch.path())?;
         if !self.detach {
             fetch::check_folder(&self.output_dir)?;
         }
@@ -173,7 +172,7 @@ impl Args {
             || "the job may still be running; see `tidewater jobs`".into(),
             PrivateCluster::how_to_reach,
         );
-        let mut launch = stdin.given_to(launch);
+        let launch = stdin.given_to(launch);
         let prepared = upload(&client, &launch)?;
         let canceller = Canceller::on_interrupts(attached.clone(), parting)?;
         let submitted = submit(&client, &launch, prepared)?;
@@ -188,19 +187,8 @@ impl Args {
         let is_private = private.is_some();
         let mut keep_cluster =
             |_: &anyhow::Error| private.iter_mut().for_each(PrivateCluster::keep_folder);
-        let (mut ended, mut printed) =
+        let (ended, printed) =
             attend(&attached, &submitted, self.label, &canceller).inspect_err(&mut keep_cluster)?;
-        if matches!(stdin, Stdin::Flowing) && stdin::was_missed(&attached, &ended)? {
-            show::note("the job reads its standard input, so it starts again with that");
-            attached.remove_job(ended.id)?;
-            let scratch = private_folder()?;
-            stdin = stdin::prepare(Some("-".as_ref()), false, scratch.path())?;
-            launch = stdin.given_to(launch);
-            let submitted = submit(&client, &launch, upload(&client, &launch)?)?;
-            drop(scratch);
-            (ended, printed) = attend(&attached, &submitted, self.label, &canceller)
-                .inspect_err(&mut keep_cluster)?;
-        }
 
         let (job, has_failed) = (ended.id, ended.exit_status != Some(0));
         // Files that were meant for a store may be too large for this machine, but a private cluster is about to go.

@@ -7,35 +7,38 @@
 use crate::show;
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::{RecvFlags, recv};
 use rustix::pipe::{SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, tee};
 use std::fs::{self, File, Metadata};
-use std::io::{self, IsTerminal, Read, Seek};
+use std::io::{self, IsTerminal, Read, Seek, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::os::unix::process::parent_id;
 use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::{thread, time::Duration};
-use tidewater_client::{Client, Launch};
-use tidewater_model::api::{JobInfo, LogStream};
-use tidewater_model::{STDIN_FILE_NAME, STDIN_PIPE_NAME, STDIN_VARIABLE, STDIN_WAS_NOT_SENT};
+use tidewater_client::Launch;
+use tidewater_model::{STDIN_FILE_NAME, STDIN_PIPE_NAME, STDIN_VARIABLE};
 
 /// How long an inherited pipe is given to come to its end.
 const END_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000_000 };
 const EXPLAIN_AFTER: Duration = Duration::from_secs(2);
+/// What Linux lets any user have.
+const LARGEST_PIPE_BYTES: usize = 1 << 20;
+const OWN_PATH: &str = "/proc/self/fd/0";
 
 pub enum Stdin {
     Empty,
     File(PathBuf),
     Unsent,
-    /// An inherited pipe that has data, and more to come. It is taken only if the job turns out to read it.
-    Flowing,
 }
 
 impl Stdin {
     pub fn given_to(&self, mut launch: Launch) -> Launch {
         let name = match self {
             Self::Empty => return launch,
-            Self::Unsent | Self::Flowing => String::new(),
+            Self::Unsent => String::new(),
             Self::File(file) => {
                 launch.inputs.push(file.clone());
                 file.file_name().expect("a file has a name").to_string_lossy().into()
@@ -45,19 +48,6 @@ impl Stdin {
         launch.env.push((STDIN_VARIABLE.into(), name));
         launch
     }
-}
-
-/// Whether the job ended for want of its standard input, with nothing yet on its standard output.
-pub fn was_missed(client: &Client, ended: &JobInfo) -> Result<bool> {
-    if !ended.reason.as_ref().is_some_and(|it| it.contains(STDIN_WAS_NOT_SENT)) {
-        return Ok(false);
-    }
-    let mut has_printed = false;
-    client.read_log(ended.reference(), false, |record| {
-        has_printed |= record.stream == LogStream::Stdout;
-        Ok(())
-    })?;
-    Ok(!has_printed)
 }
 
 /// Decides what the job reads. `chosen` is the value of `--stdin`. A copy is made in `scratch`.
@@ -88,13 +78,17 @@ pub fn prepare(chosen: Option<&Path>, detach: bool, scratch: &Path) -> Result<St
             own.seek(io::SeekFrom::Start(position))?;
             copied
         }
+        None if is_redirected_by_dash(&about) => copy_and_refill(own, scratch),
         None => match wait_for_end(&own)? {
             PollFlags::HUP => Ok(Stdin::Empty),
-            ready if ready.is_empty() || detach => Ok(Stdin::Unsent),
             ready if ready.contains(PollFlags::HUP) && about.file_type().is_fifo() => {
                 copy(twin_of(&own)?, scratch)
             }
-            _ => Ok(Stdin::Flowing),
+            ready if ready.is_empty() || detach => Ok(Stdin::Unsent),
+            _ if reads(parent_id(), &about) == Some(false) => copy(own, scratch),
+            ready if ready.contains(PollFlags::RDHUP) => peek(&own, scratch),
+            _ if open_for_refill().is_ok() => copy_and_refill(own, scratch),
+            _ => Ok(Stdin::Unsent),
         },
     }
 }
@@ -106,14 +100,48 @@ fn is_null(about: &Metadata) -> bool {
 /// Whether the parent process reads the same, so that it was not set up for this command alone.
 /// A shell's pipeline is never made of a socket, but runtimes give their children one unasked.
 fn is_inherited(about: &Metadata) -> bool {
-    let parents = fs::metadata(format!("/proc/{}/fd/0", std::os::unix::process::parent_id()));
-    let is_same = |it: Metadata| (it.dev(), it.ino()) == (about.dev(), about.ino());
-    about.file_type().is_socket() || parents.map_or(true, is_same)
+    about.file_type().is_socket() || reads(parent_id(), about) != Some(false)
+}
+
+/// Whether that is the process's standard input, if this user may know.
+fn reads(process: u32, about: &Metadata) -> Option<bool> {
+    fs::metadata(format!("/proc/{process}/fd/0")).ok().map(|it| is_same(&it, about))
+}
+
+fn is_same(one: &Metadata, other: &Metadata) -> bool {
+    (one.dev(), one.ino()) == (other.dev(), other.ino())
+}
+
+/// dash makes a command's redirection in the shell itself, so that looks inherited. But the shell's
+/// own parent lacks such a named pipe, and a long here-document is written by its child.
+fn is_redirected_by_dash(about: &Metadata) -> bool {
+    let shell = parent_id();
+    let read = |name: &str| fs::read_to_string(format!("/proc/{shell}/{name}")).unwrap_or_default();
+    if !about.file_type().is_fifo()
+        || !fs::read_link(format!("/proc/{shell}/exe")).is_ok_and(|it| it.ends_with("dash"))
+    {
+        return false;
+    } else if is_named() {
+        let starter =
+            read("status").lines().find_map(|it| it.strip_prefix("PPid:")?.trim().parse().ok());
+        return starter.and_then(|it| reads(it, about)) == Some(false);
+    }
+    let children = read(&format!("task/{shell}/children"));
+    let open = children.split_whitespace().flat_map(|it| fs::read_dir(format!("/proc/{it}/fd")));
+    let written = open
+        .flatten()
+        .flatten()
+        .filter(|it| it.metadata().is_ok_and(|link| link.mode() & 0o200 != 0));
+    written.flat_map(|it| fs::metadata(it.path())).any(|it| is_same(&it, about))
+}
+
+fn is_named() -> bool {
+    fs::read_link(OWN_PATH).is_ok_and(|it| it.is_absolute())
 }
 
 fn wait_for_end(pipe: &File) -> io::Result<PollFlags> {
     poll(&mut [PollFd::new(pipe, PollFlags::RDHUP)], Some(&END_TIMEOUT))?;
-    let mut watched = [PollFd::new(pipe, PollFlags::IN)];
+    let mut watched = [PollFd::new(pipe, PollFlags::IN | PollFlags::RDHUP)];
     poll(&mut watched, Some(&Timespec::default()))?;
     Ok(watched[0].revents())
 }
@@ -124,6 +152,43 @@ fn twin_of(pipe: &File) -> io::Result<File> {
     fcntl_setpipe_size(&writer, bytes)?;
     tee(pipe, writer, bytes, SpliceFlags::NONBLOCK)?;
     Ok(OwnedFd::from(reader).into())
+}
+
+/// Copies a socket whose peer has finished, and leaves it as it was.
+fn peek(socket: &File, scratch: &Path) -> Result<Stdin> {
+    let mut bytes = vec![0; rustix::io::ioctl_fionread(socket)? as usize];
+    if bytes.is_empty() {
+        return Ok(Stdin::Empty);
+    } else if recv(socket, &mut bytes[..], RecvFlags::PEEK)?.0 < bytes.len() {
+        return Ok(Stdin::Unsent);
+    }
+    fs::write(scratch.join(STDIN_PIPE_NAME), bytes)?;
+    Ok(Stdin::File(scratch.join(STDIN_PIPE_NAME)))
+}
+
+/// Fails for a socket, and for another user's pipe.
+fn open_for_refill() -> io::Result<File> {
+    File::options().write(true).open(OWN_PATH)
+}
+
+/// Reads the pipe to its end, and puts the same bytes into it again for the script.
+fn copy_and_refill(pipe: File, scratch: &Path) -> Result<Stdin> {
+    let copied = copy(pipe, scratch)?;
+    let Stdin::File(path) = &copied else { return Ok(copied) };
+    let (bytes, mut pipe) = (File::open(path)?, open_for_refill()?);
+    let len = bytes.metadata()?.len() as usize;
+    if len <= LARGEST_PIPE_BYTES && fcntl_setpipe_size(&pipe, len).is_ok() {
+        pipe.write_all(&fs::read(path)?)?;
+    } else if is_named() {
+        // A writer that stayed behind could reach whoever opens it next.
+        show::note("the job has taken all of the named pipe that is its standard input");
+    } else {
+        // It may outlive this process, and ends once the pipe has no reader.
+        let mut refill = Command::new("cat");
+        refill.stdin(bytes).stdout(pipe).stderr(Stdio::null());
+        refill.spawn().context("cannot run cat, to leave standard input as it was")?;
+    }
+    Ok(copied)
 }
 
 fn copy(from: File, scratch: &Path) -> Result<Stdin> {

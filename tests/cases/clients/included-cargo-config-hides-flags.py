@@ -2,7 +2,7 @@
 """A project's cargo configuration includes a file that has `rustflags`. `tidewater build` must keep those and add its own."""
 import os
 
-from client_rig import PROJECT, native, write
+from client_rig import native, write
 from rig import BIN, verdict
 
 for name in ("RUSTFLAGS", "CARGO_ENCODED_RUSTFLAGS", "CARGO_TARGET_DIR"):

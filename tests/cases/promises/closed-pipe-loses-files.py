@@ -26,6 +26,6 @@ for folder, is_interrupted in ("head", False), ("tee", True):
         status, result = run.wait(60), SCRATCH / folder / "result"
     finally:
         run.kill()
-    if status not in (130, 141) or not result.exists() or result.read_text() != "hours of work":
+    if status not in (-signal.SIGINT, 141) or not result.exists() or result.read_text() != "hours of work":
         verdict(False, f"after `{folder}` had gone, `run` gave {status}, and the file is {'there' if result.exists() else 'missing'}")
 verdict(True, "the file was fetched both times")

@@ -5,7 +5,6 @@ Ctrl-C ends a script that runs any ordinary program. But `run` exits with 130 in
 interrupt as handled. The script starts its next job on the half-written file, publishes that over the good result, and exits
 with 0 (C4). CONTROL=1 runs the first step without Tidewater.
 """
-# Expected to fail.
 import os
 import signal
 import subprocess

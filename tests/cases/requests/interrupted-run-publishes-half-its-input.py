@@ -5,7 +5,6 @@ Ctrl-C cancels a `run` (C4), and a cancelled job publishes nothing (D5). But `ru
 second start. The Ctrl-C ends the producer, and `run` takes that for the end of the input. It submits a new job after the
 interrupt, whose answer for half the input replaces the good one. CONTROL=1 gives `--stdin -`, so there is no second start.
 """
-# Expected to fail.
 import os
 import signal
 import subprocess

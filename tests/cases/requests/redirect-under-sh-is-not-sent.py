@@ -4,7 +4,6 @@
 Rank 0 reads what is piped or redirected into `run` (N6). But dash sets up a redirection in the shell itself, so `run` takes it
 for merely inherited, and does not send it. Both jobs fail. CONTROL=1 has bash run the same script.
 """
-# Expected to fail.
 import os
 import shutil
 import subprocess

@@ -5,7 +5,6 @@ Each task runs to its end once (Q8), and no line of output is repeated or taken 
 removes the array with its results, and runs all of it again. The tasks that had succeeded, and had shown and published
 their draws, now show and publish others. CONTROL=1 gives `--stdin -`, so there is no second start.
 """
-# Expected to fail.
 import os
 import subprocess
 
@@ -30,4 +29,4 @@ with Cluster() as cluster:
     done = subprocess.run(["bash", "-c", f"(echo a; sleep 1; echo b) | bash -c '{script}'"], cwd=SCRATCH, capture_output=True, text=True,
                           env=os.environ | {"TIDEWATER_CONFIG": str(cluster.config)}, timeout=40, check=False)
 lines = [line for line in done.stderr.splitlines() if line.startswith("task 0")]
-verdict(len(lines) == 1, f"run gave {done.returncode}, and task 0 said {lines}")
+verdict(done.returncode == 0 and len(lines) == 1, f"run gave {done.returncode}, and task 0 said {lines}")

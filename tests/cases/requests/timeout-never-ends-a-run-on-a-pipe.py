@@ -4,7 +4,6 @@
 An interrupt ends a `run` (C4). But one that comes while `run` copies the pipe for its second start is only noted, so `timeout`
 never returns, and the copy grows for as long as the producer lasts. CONTROL=1 gives `--stdin -`, so there is no second start.
 """
-# Expected to fail.
 import os
 import subprocess
 
