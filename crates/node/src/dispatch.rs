@@ -188,8 +188,8 @@ async fn on_stream(node: &Arc<Node>, stream: BulkStream) -> io::Result<()> {
             let take = serve::take_saves(node, tenant, sender, holder, &keys, writer, reader);
             unless_disk_hangs(node, take).await
         }
-        Opening::WriteChunks(name, bytes) => {
-            replica::take_chunks(node, tenant, (name, bytes), writer, reader).await
+        Opening::WriteChunks(name, room) => {
+            replica::take_chunks(node, tenant, (name, room), writer, reader).await
         }
         Opening::ReadChunk(name, id) => replica::give_chunk(node, tenant, (name, id), writer).await,
         Opening::Probe => link::absorb(node, writer, reader).await,

@@ -72,11 +72,19 @@ impl VolumeStore {
         self.losses.lock().keep_coming(Instant::now())
     }
 
-    /// Whether so many bytes more would leave `reserve_bytes` free, or an eighth of a small disk.
-    pub fn has_room(&self, bytes: u64, reserve_bytes: u64) -> io::Result<bool> {
+    /// Whether so many bytes more would leave `reserve_bytes` free, or an eighth of a small disk, and
+    /// `checkpoint_bytes` besides, or half of the disk. A larger checkpoint could not be replaced there anyway.
+    pub fn has_room(
+        &self,
+        bytes: u64,
+        reserve_bytes: u64,
+        checkpoint_bytes: u64,
+    ) -> io::Result<bool> {
         let disk = rustix::fs::statvfs(&self.dir)?;
-        let reserve_bytes = reserve_bytes.min(disk.f_blocks * disk.f_frsize / 8);
-        Ok(disk.f_bavail * disk.f_frsize >= bytes + reserve_bytes)
+        let disk_bytes = disk.f_blocks * disk.f_frsize;
+        let reserve_bytes =
+            reserve_bytes.min(disk_bytes / 8) + checkpoint_bytes.min(disk_bytes / 2);
+        Ok(disk.f_bavail * disk.f_frsize >= bytes.saturating_add(reserve_bytes))
     }
 
     pub fn writer(&self, name: VolumeName) -> io::Result<VolumeWriter> {

@@ -3,7 +3,6 @@
 then fit (N9, N11). The deleted file's room never comes back, and every later write gets ENOSPC.
 
 CONTROL=1 gives the thread a heap of 1 MiB."""
-# Expected to fail.
 # Needs root.
 import os
 

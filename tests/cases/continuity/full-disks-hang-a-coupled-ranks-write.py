@@ -3,7 +3,6 @@
 The write should get ENOSPC (N11), after which the program deletes the file and ends. It never returns.
 
 CONTROL=1 has the job recover thread by thread."""
-# Expected to fail.
 # Needs root.
 import os
 

@@ -22,6 +22,8 @@ pub(super) struct Garbage {
     /// The chunks that each delivery has named so far.
     named: BTreeMap<Writer, Runs<()>>,
     sweeps: BTreeMap<TenantId, Sweep>,
+    /// What each thread may yet deliver from its memory, as it said with its last chunks.
+    pub unstored_bytes: BTreeMap<Writer, u64>,
 }
 
 struct Sweep {
@@ -86,13 +88,19 @@ impl State {
     /// Ends the sweeps that wait for nobody. Returns whom to ask for the rest: each owner's address, the
     /// thread, and the sweep's number.
     pub(super) fn continue_sweeps(&mut self) -> Vec<(String, ThreadKey, u64)> {
-        let (Garbage { named, sweeps }, mut due) = (&mut self.garbage, Vec::new());
+        let to_ask = self.garbage.sweeps.values().filter(|it| self.now >= it.ask_at);
+        let awaited = to_ask.flat_map(|it| &it.awaited).copied();
+        let stuck = BTreeSet::from_iter(awaited.filter(|it| self.cut_lacks_room(it.key)));
+        let (Garbage { named, sweeps, .. }, mut due) = (&mut self.garbage, Vec::new());
         named.retain(|writer, _| self.volumes.may_have_garbage(*writer));
         sweeps.retain(|_, sweep| self.now < sweep.ends_at + FRESH_FOR);
         for sweep in sweeps.values_mut().filter(|it| self.now < it.ends_at) {
             sweep.awaited.retain(|writer| {
                 let is_idle = self.directory.entry(writer.key).is_some_and(|it| it.owner.is_none());
-                self.volumes.may_have_garbage(*writer) && !named.contains_key(writer) && !is_idle
+                self.volumes.may_have_garbage(*writer)
+                    && !named.contains_key(writer)
+                    && !is_idle
+                    && !stuck.contains(writer)
             });
             if sweep.awaited.is_empty() {
                 sweep.ends_at = self.now;

@@ -6,13 +6,14 @@ use crate::error::{Error, Result};
 use crate::records::Key;
 use std::collections::BTreeSet;
 use tidewater_model::units::Size;
-use tidewater_model::{JobId, JobRef, NodeId};
+use tidewater_model::{JobId, JobRef, NodeId, ThreadKey};
 use tidewater_protocol::chunks::{
     ChunkId, Copies, LOST, NoRoom, Volume, VolumeId, VolumeName, Writer,
 };
 use tidewater_protocol::ending::Obstacle;
 use tidewater_protocol::entry::Holder;
 use tidewater_protocol::wire::chunks::{VolumeOp, VolumeQuestion, VolumeReply};
+use tidewater_protocol::wire::control::JobLoad;
 
 impl State {
     pub fn answer_of_volumes(&mut self, sender: &str, question: &VolumeQuestion) -> VolumeReply {
@@ -57,16 +58,20 @@ impl State {
                 let replicas = self.place_volume(node, writer, full, failed)?;
                 replicas.map_or(VolumeReply::Later, |it| self.open_volume(writer, it))
             }
-            VolumeOp::Commit { first, lens } => {
+            VolumeOp::Commit { first, lens, unstored_bytes } => {
                 self.garbage.note_write(writer);
                 let bytes = lens.iter().copied().map(u64::from).sum();
-                self.check_storage(tenant, bytes).map_err(over_quota)?;
+                self.make_room_for_chunks(writer, bytes, *unstored_bytes).map_err(over_quota)?;
                 self.outdate_sweep(tenant);
                 match self.volumes.commit(writer, *first, lens) {
                     true => VolumeReply::Done,
                     false => VolumeReply::Closed,
                 }
             }
+            VolumeOp::DescribeCut => VolumeReply::Cut {
+                bytes: self.cut_bytes_on_a_disk(key.job),
+                lacks_room: self.cut_lacks_room(key),
+            },
             VolumeOp::Release(needed) => {
                 if self.directory.entry(key).is_some_and(|entry| entry.may_release_chunks()) {
                     self.volumes.release(writer, needed);
@@ -82,6 +87,39 @@ impl State {
                 volume.map_or(VolumeReply::Closed, |it| VolumeReply::At(self.copies(it)))
             }
         })
+    }
+
+    /// Chunks leave room for what their tenant's threads have written to memory, so that it can be delivered.
+    fn make_room_for_chunks(
+        &mut self,
+        writer: Writer,
+        bytes: u64,
+        unstored_bytes: u64,
+    ) -> Result<()> {
+        let tenant = self.tenant_of(writer.job);
+        let holds_files = |key| self.directory.entry(key).is_some_and(|it| it.holds_files());
+        self.garbage.unstored_bytes.retain(|it, _| holds_files(it.key));
+        self.garbage.unstored_bytes.insert(writer, unstored_bytes);
+        let theirs =
+            self.garbage.unstored_bytes.iter().filter(|(it, _)| self.tenant_of(it.job) == tenant);
+        self.check_storage(tenant, theirs.map(|(_, it)| *it).fold(bytes, u64::saturating_add))
+    }
+
+    fn parts_of(&self, job: JobId) -> impl Iterator<Item = &JobLoad> {
+        self.nodes.values().flat_map(|node| &node.report.jobs).filter(move |it| it.job == job)
+    }
+
+    /// A disk holds its own node's ranks, and about as many of another's.
+    fn cut_bytes_on_a_disk(&self, job: JobId) -> u64 {
+        let mut parts = Vec::from_iter(self.parts_of(job).map(|it| it.memory_bytes));
+        parts.sort_unstable();
+        parts.into_iter().rev().take(2).fold(0, u64::saturating_add)
+    }
+
+    /// Whether the thread takes part in cuts, and the disks are too full for some rank's checkpoint.
+    pub(super) fn cut_lacks_room(&self, key: ThreadKey) -> bool {
+        self.directory.entry(key).is_some_and(|it| it.member_in_cuts().is_some())
+            && self.parts_of(key.job).any(|it| it.lacks_disk)
     }
 
     /// `None` while too few machines that may have room are up.

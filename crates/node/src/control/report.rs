@@ -124,6 +124,7 @@ impl Session {
             load.runnable += f64::from(unborn || is_served);
             load.unsaved_for = load.unsaved_for.max(thread.copy.saving.age().unwrap_or_default());
             load.unsaved_threads += u64::from(thread.copy.saving.is_stuck);
+            load.lacks_disk |= thread.copy.saving.lacks_room();
             load.memory_bytes += thread.copy.charge_bytes;
             self.count_suspension(key, thread, &mut load);
             load.largest_thread_bytes = load.largest_thread_bytes.max(thread.copy.charge_bytes);

@@ -31,9 +31,9 @@ pub enum Opening {
     FetchLogs(Vec<(ThreadKey, Summary)>),
     /// [`Stripe`]s follow, of threads that the sender has offered down a lane.
     Stripe(JobId),
-    /// For about so many bytes. Answered by `Result<(), Refusal>`, and again once the `Option<ChunkHead>`s that
+    /// Answered by `Result<(), Refusal>`, and again once the `Option<ChunkHead>`s that
     /// follow have ended and are synced.
-    WriteChunks(VolumeName, u64),
+    WriteChunks(VolumeName, ChunkRoom),
     /// Answered by `Option<ChunkHead>`.
     ReadChunk(VolumeName, ChunkId),
 }
@@ -44,6 +44,14 @@ pub struct ChunkHead {
     pub id: ChunkId,
     pub len: u32,
     pub checksum: u64,
+}
+
+/// What some chunks need of a replica's disk.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ChunkRoom {
+    pub bytes: u64,
+    /// They must leave this much free. Only a checkpoint releases chunks, so they must never take its room.
+    pub checkpoint_bytes: u64,
 }
 
 #[derive(Serialize, Deserialize)]

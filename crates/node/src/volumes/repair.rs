@@ -4,6 +4,7 @@ use super::read::read_chunk;
 use super::replica;
 use crate::Node;
 use crate::transfers::streams::ChunkHead;
+use crate::transfers::streams::ChunkRoom;
 use anyhow::{Result, ensure};
 use futures::{StreamExt, stream};
 use std::sync::Arc;
@@ -65,7 +66,8 @@ async fn copy(node: &Arc<Node>, flow: Flow, repair: VolumeRepair) -> Result<Vec<
     let (name, copies) = (copies.name, &copies);
     let lacking = &unreadable(node, flow, name, chunks.numbers().map(ChunkId)).await?;
     let bytes = lacking.iter().filter_map(|id| chunks.get(&id.0)).copied().map(u64::from).sum();
-    let volume = replica::begin(node, tenant, name, bytes).await?;
+    let volume =
+        replica::begin(node, tenant, name, ChunkRoom { bytes, checkpoint_bytes: 0 }).await?;
     let (to_disk, fetched) = mpsc::channel(1);
     let fetch = async move {
         let read = |id| async move { (id, read_chunk(node, flow, copies, id).await) };

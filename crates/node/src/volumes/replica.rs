@@ -2,7 +2,7 @@
 
 use super::upkeep;
 use crate::Node;
-use crate::transfers::streams::{ChunkHead, write_pages};
+use crate::transfers::streams::{ChunkHead, ChunkRoom, write_pages};
 use std::io;
 use std::sync::Arc;
 use tidewater_model::TenantId;
@@ -20,13 +20,13 @@ pub async fn begin(
     node: &Arc<Node>,
     tenant: TenantId,
     name: VolumeName,
-    bytes: u64,
+    ChunkRoom { bytes, checkpoint_bytes }: ChunkRoom,
 ) -> Result<VolumeWriter, Refusal> {
     let session = node.session.lock().clone();
     let charged_bytes = async { session?.query(|it| it.quota.charged_bytes).await }.await;
     let reserve_bytes = LEAST_RESERVE_BYTES + 2 * charged_bytes.unwrap_or(0);
     let open = move |node: &Arc<Node>| {
-        let has_room = || node.volumes.has_room(bytes, reserve_bytes);
+        let has_room = || node.volumes.has_room(bytes, reserve_bytes, checkpoint_bytes);
         match bytes == 0 || has_room()? || node.library.make_room() && has_room()? {
             true => node.volumes.writer(name),
             false => Err(io::ErrorKind::StorageFull.into()),
@@ -86,11 +86,11 @@ pub(super) async fn on_disk<T: Send + 'static>(
 pub async fn take_chunks(
     node: &Arc<Node>,
     tenant: TenantId,
-    (name, bytes): (VolumeName, u64),
+    (name, room): (VolumeName, ChunkRoom),
     mut writer: BulkWriter,
     mut reader: BulkReader,
 ) -> io::Result<()> {
-    let volume = begin(node, tenant, name, bytes).await;
+    let volume = begin(node, tenant, name, room).await;
     writer.send(&volume.as_ref().map(drop)).await?;
     writer.flush().await?;
     if let Ok(volume) = volume {

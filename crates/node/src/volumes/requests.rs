@@ -1,11 +1,11 @@
 //! Stores and loads the chunks that a thread asks for, and releases those that it no longer needs.
 //!
 //! A thread's own garbage may be what fills the disks or its quota. So it is refused a chunk only when it has
-//! been checkpointed, the garbage has been released, and there is still no room.
+//! been checkpointed, the garbage has been released, and there is still no room, or when that checkpoint has none.
 
 use super::Owner;
 use super::read::read_chunk;
-use super::write::{Appended, Appender};
+use super::write::{Appended, Appender, Batch};
 use crate::session::Session;
 use bytes::Bytes;
 use std::collections::BTreeSet;
@@ -32,6 +32,9 @@ pub struct Requests {
     /// Tells it from those before it. 0 until it has a task.
     serial: u64,
     stores: Vec<Store>,
+    unstored_bytes: u64,
+    /// So many chunks go one at a time, since a part of a batch that was refused may fit.
+    singles: usize,
     appender: Option<Box<Appender>>,
     is_storing: bool,
     /// After a refusal: the horizon up to which garbage must be released before the next try.
@@ -52,7 +55,8 @@ enum Loaded {
 impl Requests {
     pub fn take(&mut self, event: ChunkEvent) {
         match event {
-            ChunkEvent::Store { new, wanted } => {
+            ChunkEvent::Store { new, wanted, unstored_bytes } => {
+                self.unstored_bytes = unstored_bytes;
                 self.stores.retain(|store| wanted.contains(&store.ticket));
                 self.stores.extend(new);
                 self.stores.truncate(MOST_FLUSHES);
@@ -64,17 +68,15 @@ impl Requests {
         }
     }
 
-    fn may_store(&self, releases: &Releases, cannot_be_saved: bool) -> bool {
-        let is_reclaimed = |horizon| cannot_be_saved || releases.has_released_up_to(horizon);
-        !self.is_storing && !self.stores.is_empty() && self.reclaiming.is_none_or(is_reclaimed)
+    fn awaits_release(&self, releases: &Releases) -> bool {
+        self.reclaiming.is_some_and(|horizon| !releases.has_released_up_to(horizon))
     }
 }
 
 impl Session {
     pub fn serve_chunks(&mut self, key: ThreadKey, now: Instant) {
-        let copy = &self.thread(key).copy;
-        if copy.wishes.chunks.may_store(&copy.releases, copy.saving.lacks_room()) {
-            self.store_chunks(key);
+        if let Some(batch) = self.next_chunks(key) {
+            self.store_chunks(key, batch);
         }
         self.load_chunks(key, now);
         self.release_chunks(key);
@@ -139,10 +141,27 @@ impl Session {
         });
     }
 
-    fn store_chunks(&mut self, key: ThreadKey) {
+    fn next_chunks(&self, key: ThreadKey) -> Option<Batch> {
+        let thread = &self.threads[&key];
+        let (copy, requests) = (&thread.copy, &thread.copy.wishes.chunks);
+        if requests.is_storing || requests.stores.is_empty() {
+            return None;
+        }
+        let takes_cuts = thread.entry.as_ref().is_some_and(|it| it.member_in_cuts().is_some());
+        let awaits_release = requests.awaits_release(&copy.releases) && !copy.saving.lacks_room();
+        let count = if requests.singles > 0 { 1 } else { requests.stores.len() };
+        (takes_cuts || !awaits_release).then(|| Batch {
+            stores: requests.stores[..count].to_vec(),
+            unstored_bytes: requests.unstored_bytes,
+            thread_bytes: copy.charge_bytes,
+            takes_cuts,
+            awaits_release,
+        })
+    }
+
+    fn store_chunks(&mut self, key: ThreadKey, batch: Batch) {
         let (tracker, requests) = (self.thread(key).copy.tracker.clone(), self.requests(key));
-        let (batch, mut appender) =
-            (requests.stores.clone(), requests.appender.take().unwrap_or_default());
+        let mut appender = requests.appender.take().unwrap_or_default();
         requests.is_storing = true;
         let append = async move |owner| {
             let appended = appender.append(&owner, &tracker, &batch).await;
@@ -160,18 +179,18 @@ impl Session {
     }
 
     fn on_appended_chunks(&mut self, key: ThreadKey, appended: Appended) {
-        let Requests { stores, reclaiming, .. } = self.requests(key);
+        let Requests { stores, reclaiming, singles, .. } = self.requests(key);
         let (answers, horizon) = match appended {
             Appended::TryAgain => return,
             Appended::Stored(answers, horizon) => {
-                *reclaiming = None;
+                (*reclaiming, *singles) = (None, singles.saturating_sub(1));
                 (answers, horizon)
             }
             Appended::Refused(why, horizon) if take(reclaiming).is_some() => {
                 (stores.iter().map(|store| (store.ticket, Err(why.clone()))).collect(), horizon)
             }
             Appended::Refused(_, horizon) => {
-                *reclaiming = Some(horizon);
+                (*reclaiming, *singles) = (Some(horizon), stores.len());
                 (Vec::new(), horizon)
             }
         };

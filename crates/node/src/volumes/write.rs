@@ -4,7 +4,7 @@
 
 use super::{Owner, replica};
 use crate::transfers::errand::Tracker;
-use crate::transfers::streams::{ChunkHead, Opening, write_pages};
+use crate::transfers::streams::{ChunkHead, ChunkRoom, Opening, write_pages};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::io;
@@ -28,6 +28,16 @@ pub struct Appender {
     pub failures: u32,
 }
 
+pub struct Batch {
+    pub stores: Vec<Store>,
+    /// What the thread may yet have to deliver from its memory.
+    pub unstored_bytes: u64,
+    pub thread_bytes: u64,
+    pub takes_cuts: bool,
+    /// It has been refused, and waits for a cut to release its garbage, unless that cut has no room.
+    pub awaits_release: bool,
+}
+
 pub enum Appended {
     /// An answer for each ticket, and the next id.
     Stored(Vec<(u64, Result<ChunkId, NoRoom>)>, ChunkId),
@@ -38,13 +48,30 @@ pub enum Appended {
 
 type Blame = (NodeId, Refusal);
 
+impl Batch {
+    /// What the checkpoint that would release these chunks may need of a disk. `None` if the batch must wait.
+    async fn checkpoint_bytes(&self, owner: &Owner) -> Option<u64> {
+        if !self.takes_cuts {
+            return Some(self.thread_bytes);
+        }
+        let VolumeReply::Cut { bytes, lacks_room } = owner.ask(VolumeOp::DescribeCut).await else {
+            return None;
+        };
+        (lacks_room || !self.awaits_release).then_some(bytes.max(self.thread_bytes))
+    }
+}
+
 impl Appender {
     pub(super) async fn append(
         &mut self,
         owner: &Owner,
         tracker: &Mutex<Tracker>,
-        batch: &[Store],
+        batch: &Batch,
     ) -> Appended {
+        let Some(checkpoint_bytes) = batch.checkpoint_bytes(owner).await else {
+            return Appended::TryAgain;
+        };
+        let (unstored_bytes, batch) = (batch.unstored_bytes, &batch.stores);
         let bytes = batch.iter().map(|store| u64::from(store.len)).sum();
         let fits =
             |(it, next): &(Copies, ChunkId)| next.0 + batch.len() as u64 <= it.name.id.chunks().end;
@@ -61,8 +88,9 @@ impl Appender {
             }
         };
         let replicas = copies.replicas.iter().map(|(node, _)| *node).collect();
+        let room = ChunkRoom { bytes, checkpoint_bytes };
         let written = tokio::select! {
-            written = write(owner, &copies, first, bytes, tracker, batch) => written,
+            written = write(owner, &copies, first, room, tracker, batch) => written,
             () = owner.node.until_down(replicas) => return Appended::TryAgain,
         };
         let heads = match written {
@@ -77,7 +105,7 @@ impl Appender {
         reach(Step::ChunksSynced);
         let lens = Vec::from_iter(heads.iter().flatten().map(|head| head.len));
         let next = ChunkId(first.0 + lens.len() as u64);
-        match owner.ask(VolumeOp::Commit { first, lens }).await {
+        match owner.ask(VolumeOp::Commit { first, lens, unstored_bytes }).await {
             VolumeReply::Done => *self = Self { volume: Some((copies, next)), ..Self::default() },
             reply => return self.give_up(reply),
         }
@@ -104,7 +132,7 @@ async fn write(
     Owner { node, flow, .. }: &Owner,
     Copies { name, replicas }: &Copies,
     mut id: ChunkId,
-    bytes: u64,
+    room: ChunkRoom,
     tracker: &Mutex<Tracker>,
     batch: &[Store],
 ) -> Result<Vec<Option<ChunkHead>>, Blame> {
@@ -113,11 +141,11 @@ async fn write(
     for (replica, address) in replicas.iter().cloned() {
         let address = address.unwrap_or_default();
         if address == node.spec.contact() {
-            let volume = replica::begin(node, flow.tenant, *name, bytes).await;
+            let volume = replica::begin(node, flow.tenant, *name, room).await;
             here = Some((replica, volume.map_err(|why| (replica, why))?));
         } else {
             let stream =
-                node.open_stream(&address, *flow, &Opening::WriteChunks(*name, bytes)).await;
+                node.open_stream(&address, *flow, &Opening::WriteChunks(*name, room)).await;
             let (writer, mut reader) = stream.map_err(blame(replica))?;
             answer_of(replica, reader.recv().await)?;
             streams.push((replica, writer, reader));

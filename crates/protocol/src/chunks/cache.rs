@@ -163,6 +163,13 @@ impl<M> Cache<M> {
         self.next_flush(due).or(Some(Step::Collect))
     }
 
+    /// How many chunks of these files have changed, and are not on their way to the disks.
+    pub fn unflushed(&self, is_wanted: impl Fn(u64) -> bool) -> usize {
+        let dirty = self.frames.iter().filter(|it| it.is_dirty).filter_map(|it| it.place);
+        let is_flushing = |place: &Place| self.flushes.iter().any(|it| it.place == *place);
+        dirty.filter(|place| is_wanted(place.file) && !is_flushing(place)).count()
+    }
+
     fn next_flush<'a>(&'a self, frames: impl Iterator<Item = &'a Frame<M>>) -> Option<Step> {
         let mut dirty = frames.filter(|it| it.is_dirty).filter_map(|it| it.place);
         let place = dirty.find(|place| self.flushes.iter().all(|it| it.place != *place))?;

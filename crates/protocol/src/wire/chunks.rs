@@ -10,7 +10,8 @@ use tidewater_model::{Epoch, NodeId, TenantId, ThreadKey};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ChunkEvent {
     /// Store these too. Of the earlier tickets, only those that are `wanted` need an answer.
-    Store { new: Vec<Store>, wanted: Vec<u64> },
+    /// Besides those, the thread may have `unstored_bytes` to deliver by the time that it hears of a refusal.
+    Store { new: Vec<Store>, wanted: Vec<u64>, unstored_bytes: u64 },
     /// The same, for chunks to read.
     Load { new: Vec<ChunkId>, wanted: Vec<ChunkId> },
 }
@@ -52,11 +53,14 @@ pub enum VolumeOp {
         full: BTreeSet<NodeId>,
         failed: BTreeSet<NodeId>,
     },
-    /// Every replica has synced chunks of these lengths.
+    /// Every replica has synced chunks of these lengths. The tenant's storage must hold `unstored_bytes` too.
     Commit {
         first: ChunkId,
         lens: Vec<u32>,
+        unstored_bytes: u64,
     },
+    /// From a rank of a job that recovers as a whole.
+    DescribeCut,
     Release(Needed),
     /// It has released what it could, as the sweep of this number asked.
     Swept(u64),
@@ -79,6 +83,11 @@ pub enum VolumeReply {
     /// There is no room, but the tenant's garbage is being released. Ask again.
     Sweeping,
     Fates(Vec<Fate>),
+    /// What a cut may put on one disk, and whether the disks have refused some rank's part of one.
+    Cut {
+        bytes: u64,
+        lacks_room: bool,
+    },
 }
 
 /// From the leader to a node: have all these chunks, and fetch those that you cannot read.

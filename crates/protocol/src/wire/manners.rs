@@ -36,7 +36,7 @@ impl FromWorker {
                     && capture.unused.len() <= MOST_EXTENTS
                     && capture.chunks.known.len() <= Needed::MOST_RUNS
             }
-            Event::Chunks(ChunkEvent::Store { new, wanted }) => {
+            Event::Chunks(ChunkEvent::Store { new, wanted, .. }) => {
                 let is_pages = |it: &Store| {
                     (1..=CHUNK_BYTES).contains(&it.len.into())
                         && (it.address | u64::from(it.len)).is_multiple_of(PAGE_BYTES)

@@ -118,7 +118,7 @@ fn written_files_stop_at_the_tenants_memory_and_then_at_its_storage() {
     write(3_000_000).failed(125, &["--max-storage"]);
     // This file outgrows the thread's memory, and goes on to the nodes' disks.
     scene.cluster.tidewater("tenant set mallory --max-storage 100MiB").ok();
-    write(30_000_000).failed(125, &["a write to a file failed", "--max-storage"]);
+    write(30_000_000).failed(1, &["a write to a file failed", "--max-storage"]);
     let tenants = scene.cluster.client().tenants().unwrap();
     assert!(tenants.iter().any(|it| it.name == "mallory" && it.storage_bytes <= 100 << 20));
     scene.cluster.tidewater("tenant set mallory --max-storage 1GiB --max-memory 24MiB").ok();

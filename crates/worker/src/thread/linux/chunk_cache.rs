@@ -73,7 +73,7 @@ impl Thread {
         self.system.chunks.as_mut().expect("a file has chunks")
     }
 
-    fn most_frames(&self) -> usize {
+    pub(super) fn most_frames(&self) -> usize {
         (self.memory_for_files().min(LARGEST_CACHE_BYTES) / CHUNK_BYTES) as usize
     }
 
@@ -205,7 +205,8 @@ impl Thread {
         }));
         if !new.is_empty() {
             let wanted = cache.flushes().map(|flush| flush.ticket).collect();
-            fx.events.push(Event::Chunks(ChunkEvent::Store { new, wanted }));
+            let unstored_bytes = self.unstored_bytes();
+            fx.events.push(Event::Chunks(ChunkEvent::Store { new, wanted, unstored_bytes }));
         }
     }
 

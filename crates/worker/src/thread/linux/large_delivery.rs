@@ -5,9 +5,9 @@
 
 use super::fail;
 use super::tree::{Node, delivered_name};
-use crate::thread::{Outcome, Thread, ready};
+use crate::thread::{Next, Outcome, Thread, ready};
 use std::collections::BTreeSet;
-use tidewater_protocol::chunks::{CHUNK_BYTES, Place, Step};
+use tidewater_protocol::chunks::{CHUNK_BYTES, MOST_FLUSHES, Place, Step};
 use tidewater_protocol::thread_io::Effects;
 use tidewater_protocol::wire::control::Stream;
 
@@ -36,12 +36,29 @@ impl Thread {
         Ok(())
     }
 
+    /// What a delivery would send from memory, if the next flush were refused. The thread hears of that only when
+    /// it can begin no more of them. One more chunk is for the records' frames, and the program's last words.
+    pub(super) fn unstored_bytes(&self) -> u64 {
+        let files = BTreeSet::from_iter(self.files_to_deliver());
+        let is_any_large = files.iter().any(|&file| self.has_chunks(file));
+        let Some(chunks) = self.system.chunks.as_ref().filter(|_| is_any_large) else { return 0 };
+        let contents = files.iter().map(|file| &self.state.process.tree.contents[file]);
+        let in_blocks: u64 = contents.map(|it| it.len.min(it.capacity())).sum();
+        let to_come = if matches!(self.state.next, Next::Exit(_)) { 0 } else { MOST_FLUSHES };
+        let frames = chunks
+            .cache
+            .unflushed(|file| files.contains(&file))
+            .max(to_come.min(self.most_frames()));
+        in_blocks + (frames as u64 + 1) * CHUNK_BYTES
+    }
+
     fn files_to_store(&self) -> impl Iterator<Item = u64> {
+        self.files_to_deliver().filter(|&file| self.has_chunks(file))
+    }
+
+    fn files_to_deliver(&self) -> impl Iterator<Item = u64> {
         self.state.process.tree.made.iter().filter_map(|(path, node)| match *node {
-            Node::Written(file)
-                if self.has_chunks(file)
-                    && delivered_name(path, &self.program.files.inputs).is_some() =>
-            {
+            Node::Written(file) if delivered_name(path, &self.program.files.inputs).is_some() => {
                 Some(file)
             }
             _ => None,
