@@ -364,6 +364,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Some MPI calls gave numbers that the standard rules out](bugs/mpi-wrong-counts.md)
 - [Some calls were refused without the promised notice](bugs/refused-without-a-notice.md)
 - [Some checks were skipped, or could not fail](bugs/checks-that-could-not-fail.md)
+- [Stopping nodes made second copies while other files had no first](bugs/stopping-nodes-make-second-copies-first.md)
 - [Stores to a shared mapping of a file were lost](bugs/shared-mapping-made-writable.md)
 - [Tenants that nap were paid for their naps](bugs/naps-are-misread.md)
 - [Tenants together could keep the leader busy, and strangers could displace other people's handshakes](bugs/floods-on-the-ports.md)
@@ -408,6 +409,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [`checkpoint()` never returned if a coupled rank exited at once](bugs/rank-exits-at-birth.md)
 - [`drain` and `move` hung on a rank that had finished](bugs/drain-hangs-on-a-finished-rank.md)
 - [`drain` returned while the node still had a thread's pages](bugs/drain-returns-early.md)
+- [`drain` trusted a rotten copy of a suspended thread](bugs/drain-trusts-a-rotten-checkpoint.md)
 - [`drain` waited without a word](bugs/drain-waits-in-silence.md)
 - [`drain`, `health` and `forget` each let the last good copy go](bugs/last-copies-were-let-go.md)
 - [`fetch` followed links out of its folder, and printed a job's names raw](bugs/fetch-follows-links.md)
@@ -419,7 +421,9 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [`forget` took the last copy of a running thread's checkpoint](bugs/forget-takes-a-living-threads-last-copy.md)
 - [`forget` took the last copy of an exited thread's mail](bugs/forget-takes-the-last-mail.md)
 - [`forget` took the last sound copy of a checkpoint when the other was corrupt](bugs/forget-takes-the-last-sound-copy.md)
+- [`forget` trusts a disk that was rolled back to just after its last heartbeat](bugs/forget-trusts-a-disk-from-the-last-heartbeat.md)
 - [`health --wait --rack` gave up while all nodes restarted](bugs/health-wait-gives-up-in-a-mass-restart.md)
+- [`health` counted volumes that had been deleted](bugs/health-overlooks-deleted-volumes.md)
 - [`health` said that a machine might be lost while a holder's disk was dead](bugs/health-overlooks-a-dead-disk.md)
 - [`logs` never got past a job's large files](bugs/logs-never-pass-big-files.md)
 - [`pthread_cancel` ended the job](bugs/cancelled-pthread-ends-the-job.md)

@@ -35,6 +35,7 @@ pub struct Leader {
     pub lineage: Arc<Lineage>,
     pub leases: Arc<LeaseTable>,
     pub outputs: Outputs,
+    pub read_backs: crate::read_backs::Passes,
     pub sources: Mutex<Sources>,
     pub effort: Mutex<Effort>,
     /// Rung when this disk has no room for an upload, and a majority of the controllers' disks have.
@@ -76,6 +77,7 @@ impl Leader {
             lacks_room,
             has_store_work: Notify::new(),
             stores: Default::default(),
+            read_backs: Default::default(),
             term: Mutex::new(Some(term)),
             state,
             endpoint,

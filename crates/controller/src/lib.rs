@@ -25,6 +25,7 @@ mod peers;
 mod pool;
 mod port;
 mod reach;
+mod read_backs;
 mod records;
 mod repairs;
 mod sources;

@@ -5,10 +5,9 @@ use crate::leader::Leader;
 use crate::output::Pieces;
 use crate::state::{PendingVolumeRepair, State};
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt};
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::{JobId, JobRef, NodeId};
+use tidewater_model::{JobId, JobRef};
 use tidewater_protocol::chunks::{ChunkId, Runs, Writer};
 use tidewater_protocol::wire::chunks::Repaired;
 use tidewater_protocol::wire::peer::{Notice, Reply, Request};
@@ -21,9 +20,6 @@ const REPAIR_TIMEOUT: Duration = Duration::from_secs(3600);
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client whose download breaks has to begin again.
 const READ_PATIENCE: Duration = Duration::from_secs(15);
-const READ_BACKS_AT_ONCE: usize = 4;
-/// Less than a client waits for a reply.
-const READ_BACK_PATIENCE: Duration = Duration::from_secs(10);
 
 pub async fn tend(leader: Arc<Leader>) {
     let (mut repairs, mut finishing) = (JoinSet::new(), JoinSet::new());
@@ -59,25 +55,6 @@ async fn repair(leader: Arc<Leader>, repair: PendingVolumeRepair) {
         _ => Repaired::Failed("it did not answer".into()),
     };
     leader.decide_at_once(|state| state.end_volume_repair(repair, outcome));
-}
-
-/// Has the copies read back that would remain without this node, as far as one request has time for.
-pub async fn read_back(leader: &Arc<Leader>, leaving: NodeId) {
-    let due = leader.decide_at_once(|state| state.due_read_backs(leaving));
-    let reads = futures::stream::iter(due).for_each_concurrent(READ_BACKS_AT_ONCE, |due| {
-        let leader = leader.clone();
-        // It goes on after the request has ended, for the sake of the next.
-        let read = tokio::spawn(async move {
-            let request = Request::VerifyVolume(due.request.clone());
-            if let Ok(Reply::VolumeRepaired(outcome)) =
-                leader.ask_node(&due.contact, &request, REPAIR_TIMEOUT).await
-            {
-                leader.decide_at_once(|state| state.end_read_back(due, outcome));
-            }
-        });
-        read.map(drop)
-    });
-    leader.wait_for(reads, READ_BACK_PATIENCE).await;
 }
 
 /// Releases all that a thread which has ended did not deliver.

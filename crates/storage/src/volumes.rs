@@ -51,12 +51,15 @@ pub struct Chunk {
 
 impl VolumeStore {
     pub fn open(dir: impl AsRef<Path>) -> io::Result<Self> {
-        let (dir, mut names) = (std::path::absolute(dir)?, BTreeSet::new());
-        folder::create(&dir)?;
-        for entry in fs::read_dir(&dir)? {
-            names.extend(entry?.file_name().to_str().and_then(parse_name));
-        }
-        Ok(Self { dir, names: names.into(), losses: Mutex::default() })
+        let dir = std::path::absolute(dir)?;
+        Ok(Self { names: list(&dir)?.into(), dir, losses: Mutex::default() })
+    }
+
+    /// Those that should be here, and have no file.
+    pub fn vanished(&self) -> io::Result<Vec<VolumeName>> {
+        let (mut names, present) = (self.names(), list(&self.dir)?);
+        names.retain(|name| !present.contains(name));
+        Ok(names)
     }
 
     pub fn names(&self) -> Vec<VolumeName> {
@@ -152,6 +155,18 @@ impl VolumeStore {
         let words = [id.0, secret, at.cluster.0, at.term, at.nonce, at.batch];
         self.dir.join(words.map(|word| format!("{word:x}")).join("-"))
     }
+}
+
+/// Makes the folder if there is none.
+fn list(dir: &Path) -> io::Result<BTreeSet<VolumeName>> {
+    if !dir.try_exists()? {
+        folder::create(dir)?;
+    }
+    let mut names = BTreeSet::new();
+    for entry in fs::read_dir(dir)? {
+        names.extend(entry?.file_name().to_str().and_then(parse_name));
+    }
+    Ok(names)
 }
 
 fn parse_name(text: &str) -> Option<VolumeName> {

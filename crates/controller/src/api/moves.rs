@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep};
 /// After this the nodes are asked again, which also renews the planner's hands-off.
 const MOVE_PATIENCE: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
+const CONFIRM_EVERY: Duration = Duration::from_millis(250);
 const MOST_NAMED_THREADS: usize = 100_000;
 
 pub async fn move_threads(
@@ -100,20 +101,21 @@ pub async fn drain(
             progress = leader.decide(|state| state.drain_progress(&name)).await??;
             progress.threads_left = progress.threads_left.max(silent.len() as u64);
         }
+        let mut pause = LOOK_EVERY;
         if progress.is_done() {
-            progress = confirm_drain(&leader, &name).await?;
+            (progress, pause) = (confirm_drain(&leader, &name).await?, CONFIRM_EVERY);
         }
         if progress.is_done() || progress.stuck.is_some() || Instant::now() >= deadline {
             return Ok(Json(progress));
         }
-        sleep(LOOK_EVERY).await;
+        sleep(pause).await;
     }
 }
 
-/// Where only one other copy can be had, its node must answer afresh, and a volume must read back.
+/// Where only one other copy can be had, its node must answer afresh, and read it back.
 async fn confirm_drain(leader: &Arc<Leader>, name: &str) -> Result<Drained> {
     let node = leader.decide(|state| state.node_id(name)).await??;
-    crate::volumes::read_back(leader, node).await;
+    crate::read_backs::read_back(leader, node).await;
     let heirs = leader.decide_at_once(|state| state.heirs_of(node));
     let silent = join_all(heirs.into_iter().map(|it| silent_nodes(leader, Some(it)))).await;
     let conclude = |state: &mut State| {

@@ -4,7 +4,6 @@ use super::{Admin, Caller};
 use crate::clock;
 use crate::controller::Controller;
 use crate::error::{Error, Result};
-use crate::leader::Leader;
 use crate::state::Scope;
 use axum::Json;
 use axum::extract::{Path, Query, State};
@@ -18,8 +17,6 @@ use tidewater_model::api::{
 use tidewater_protocol::wire::peer::{Arrival, Reply, Request};
 
 const ARRIVALS_PATIENCE: Duration = Duration::from_secs(5);
-/// Less than a client waits for a reply.
-const VERIFY_PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(Deserialize)]
 pub struct Since {
@@ -84,31 +81,10 @@ pub async fn forget(
         // A holder that has only just joined has yet to say what its disk has.
         crate::health::silent_nodes(&leader, None).await;
         let node = leader.decide(|state| state.node_to_forget(&name)).await??;
-        let volumes = crate::volumes::read_back(&leader, node);
-        tokio::join!(check_remaining_copies(&leader, &name), volumes).0?;
+        crate::read_backs::read_back(&leader, node).await;
     }
     leader.decide(|state| state.forget_node(&name, force)).await??;
     Ok(StatusCode::NO_CONTENT)
-}
-
-/// Fails unless the other holders that are up find their copies sound.
-async fn check_remaining_copies(leader: &Leader, name: &str) -> Result<()> {
-    let copies = leader.decide(|state| state.remaining_copies(name)).await??;
-    let checks = copies.into_iter().map(|((holder, contact), keys)| async move {
-        match leader.ask_node(&contact, &Request::Verify(keys), VERIFY_PATIENCE).await {
-            Ok(Reply::Verified { corrupt: None }) => Ok(()),
-            Ok(Reply::Verified { corrupt: Some(key) }) => Err(Error::Refused(format!(
-                "node {name} has the last copy of a checkpoint of job {}, which would fail, since \
-                 the copy on {holder} is corrupt, old or missing; bring it back, or add --force",
-                key.job
-            ))),
-            _ => Err(Error::Refused(format!(
-                "node {name} may have the last copy of a checkpoint, since {holder} could not \
-                 check its own in time; try again, or add --force"
-            ))),
-        }
-    });
-    futures::future::try_join_all(checks).await.map(drop)
 }
 
 pub async fn shares(caller: Caller) -> Result<Json<Vec<ShareInfo>>> {

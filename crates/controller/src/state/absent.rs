@@ -3,21 +3,19 @@
 //! Invariant: a forgotten node's id is never used again, and its checkpoints are never read. If the
 //! machine turns up after all, it joins as a new node.
 
+use super::read_backs::Data;
 use super::{Node, State};
 use crate::error::{Error, Result};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use tidewater_model::{JobId, NodeId, ThreadKey};
 use tidewater_protocol::entry::{Entry, Holder};
 use tidewater_protocol::holders::as_holder;
-
-/// Each thread, with how much of its log is known to have been saved.
-type Copies = BTreeMap<(String, String), Vec<(ThreadKey, u64)>>;
 
 /// A job's status names no more nodes than this.
 const MOST_NAMED: usize = 3;
 
 /// A thread that has exited stays for its mail. It is restored like any other, but never marked so.
-fn may_be_lost(entry: &Entry) -> bool {
+pub(super) fn may_be_lost(entry: &Entry) -> bool {
     entry.restoring || entry.exited
 }
 
@@ -100,35 +98,6 @@ impl State {
         may_be_lost(entry) && !entry.restored_from().iter().any(is_unbroken)
     }
 
-    /// The copies that lost threads would have left without this node, by the name and the contact
-    /// of each holder that is up. Only that holder can tell whether they are sound.
-    pub fn remaining_copies(&self, name: &str) -> Result<Copies> {
-        let (gone, mut copies) = (&self.node_named(name)?.member, Copies::new());
-        if gone.session.is_some() {
-            return Ok(copies);
-        }
-        for &job in self.jobs.keys().filter(|&&job| self.is_running(job)) {
-            for (thread, entry) in self.directory.entries(job) {
-                let holders = entry.restored_from();
-                let is_its_copy = |it: &Holder| (it.node, it.disk) == (gone.id, gone.spec.disk);
-                if !(may_be_lost(entry) || entry.owner.is_none())
-                    || !holders.iter().any(is_its_copy)
-                {
-                    continue;
-                }
-                for other in holders.iter().filter(|it| it.node != gone.id) {
-                    if let Some(contact) = self.contact_of(other.node) {
-                        let keys = copies.entry((self.name_of(other.node), contact)).or_default();
-                        let log_end =
-                            entry.committed().map_or(entry.watermark.log_end, |it| it.log_end);
-                        keys.push((ThreadKey { job, thread }, log_end));
-                    }
-                }
-            }
-        }
-        Ok(copies)
-    }
-
     pub fn node_to_forget(&self, name: &str) -> Result<NodeId> {
         let member = &self.node_named(name)?.member;
         if member.session.is_some() {
@@ -160,13 +129,15 @@ impl State {
                 doomed.len()
             )));
         }
-        let doomed = BTreeSet::from_iter(self.conclude_read_backs(id));
-        if let Some(job) = doomed.first().filter(|_| !force) {
+        if let Some(data) = self.conclude_read_backs(id).first().filter(|_| !force) {
+            let (what, job) = match *data {
+                Data::Checkpoint(key) => ("a checkpoint", key.job),
+                Data::Volume(job, _) => ("files", job),
+            };
             return Err(Error::Refused(format!(
-                "node {name} may have the last copy of files of {} jobs, such as {job}, since no node \
-                 that stays has read its own back yet; try again, bring it back, wait for \
-                 `tidewater health --wait`, or add --force",
-                doomed.len()
+                "node {name} may have the last copy of {what} of job {job}, since the other is \
+                 down, drained, corrupt, old or still being read; try again, bring it back, wait \
+                 for `tidewater health --wait`, or add --force"
             )));
         }
         self.remove_node(id);

@@ -92,7 +92,7 @@ impl State {
 
     /// The holders of each checkpoint and volume that has a copy on this node. What is lost holds up nothing.
     pub(super) fn holdings(&self, id: NodeId) -> impl Iterator<Item = &[Holder]> {
-        let chains = self.directory.held_by(id).flat_map(|entry| {
+        let chains = self.directory.held_by(id).flat_map(|(_, entry)| {
             let committed = Some(entry.restored_from()).filter(|it| *it != entry.holders);
             committed.into_iter().chain([&entry.holders[..]])
         });
@@ -132,7 +132,9 @@ impl State {
 
     pub fn drain_progress(&mut self, name: &str) -> Result<Drained> {
         let id = self.node_id(name)?;
-        let held = self.holdings(id).filter(|it| self.roster.holds_up_drain(id, it));
+        let is_undrained = !self.roster.is_draining(id);
+        let held =
+            self.holdings(id).filter(|it| is_undrained || self.roster.holds_up_drain(id, it));
         let copies_left = (held.count() + self.arriving_copies(id)) as u64;
         let seen = &mut self.nodes.get_mut(&id).expect("it was just found").drain.copies_left;
         if seen.0 != copies_left {
@@ -141,11 +143,11 @@ impl State {
         let node = &self.nodes[&id];
         let living = self.living_on(node);
         let others = || self.nodes.values().filter(|other| other.is_usable());
-        let stuck = if living == 0 && (copies_left == 0 || others().next().is_some()) {
+        let stuck = if is_undrained {
+            Some(format!("node {name} has been undrained"))
+        } else if living == 0 && (copies_left == 0 || others().next().is_some()) {
             let changed_at = node.drain.copies_left.1.max(node.last_ordered);
             (copies_left > 0 && self.now > changed_at + COPIES_PATIENCE).then(|| COPIES_STAY.into())
-        } else if !node.member.draining {
-            Some(format!("node {name} has been undrained"))
         } else if others().next().is_none() {
             Some("no other node can take them; start or undrain one".into())
         } else if self.now > node.last_ordered.max(node.drain.room_made_at) + DRAIN_PATIENCE {

@@ -71,17 +71,34 @@ impl State {
         self.volume_upkeep.failures.retain(|id, _| self.volumes.get(*id).is_some());
         self.volume_upkeep.damaged.retain(|(id, _)| self.volumes.get(*id).is_some());
         self.volume_upkeep.spares.retain(|id, _| self.volumes.get(*id).is_some());
+        // Nodes that are stopping may be gone at any moment, so their links carry the last copies first.
+        for &(id, ..) in &next {
+            chores
+                .repairs
+                .extend(self.needs_rescue(id).then(|| self.begin_volume_repair(id)).flatten());
+        }
+        let is_rescuing = self.volumes.repairers().keys().any(|&id| self.needs_rescue(id));
         for (id, writer, is_final) in next {
             if !is_final && self.directory.entry(writer.key).is_none_or(|entry| entry.exited) {
                 chores.ended.insert(writer);
             }
-            chores.repairs.extend(self.begin_volume_repair(id));
+            if !is_rescuing {
+                chores.repairs.extend(self.begin_volume_repair(id));
+            }
             chores.news.extend(self.dismiss_spares(id).into_iter().flatten());
         }
         for (node, names) in self.volumes.take_news() {
             chores.news.extend(self.contact_of(node).map(|at| (at, Vec::from_iter(names))));
         }
         VolumeChores { sweeps: self.continue_sweeps(), ..chores }
+    }
+
+    /// Whether its only sound copies are on draining nodes. One that has failed to be copied holds up no other.
+    fn needs_rescue(&self, id: VolumeId) -> bool {
+        let replicas = self.volumes.get(id).map_or(&[][..], |it| &it.replicas);
+        replicas.iter().any(|it| self.roster.is_readable(it))
+            && !replicas.iter().any(|it| self.roster.counts(it))
+            && !self.volume_upkeep.failures.contains_key(&id)
     }
 
     pub fn finish_volumes(&mut self, writer: Writer, delivered: Runs<()>) {

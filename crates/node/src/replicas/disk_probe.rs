@@ -19,7 +19,7 @@ pub async fn keep_probing(node: Arc<Node>) {
         let _ = tokio::task::spawn_blocking(move || {
             let outcome = match node.chains.keys().is_empty() && node.volumes.names().is_empty() {
                 true => Ok(()),
-                false => node.disk.time(|| probe(&node.dir)),
+                false => node.disk.time(|| probe(&node.dir).and_then(|()| look_for_files(&node))),
             };
             let failure = outcome.err().filter(is_the_disks_fault);
             let was_failing = node.is_disk_failing.swap(failure.is_some(), Relaxed);
@@ -31,6 +31,14 @@ pub async fn keep_probing(node: Arc<Node>) {
         })
         .await;
     }
+}
+
+fn look_for_files(node: &Node) -> io::Result<()> {
+    let vanished = node.volumes.vanished()?;
+    if !vanished.is_empty() {
+        node.volume_upkeep.note_news(vanished);
+    }
+    node.dir.join("chains/heap").metadata().map(drop)
 }
 
 fn probe(dir: &Path) -> io::Result<()> {

@@ -39,8 +39,9 @@ impl Replicas {
 
 impl Directory {
     /// The entries that name the node as a holder.
-    pub fn held_by(&self, node: NodeId) -> impl Iterator<Item = &Entry> {
-        self.replicas.by_node.get(&node).into_iter().flatten().filter_map(|&key| self.entry(key))
+    pub fn held_by(&self, node: NodeId) -> impl Iterator<Item = (ThreadKey, &Entry)> {
+        let keys = self.replicas.by_node.get(&node).into_iter().flatten();
+        keys.filter_map(|&key| Some((key, self.entry(key)?)))
     }
 
     /// The threads that have copies, and no owner to look after them.
@@ -49,7 +50,7 @@ impl Directory {
     }
 
     /// Takes the holder to have restarted, so that it is not believed alone, and its copy is made again.
-    pub(super) fn note_damaged_copy(&mut self, key: ThreadKey, node: NodeId) {
+    pub fn note_damaged_copy(&mut self, key: ThreadKey, node: NodeId) {
         let Some(entry) = self.entry(key) else { return };
         let doubt = |&it: &Holder| if it.node == node { Holder { boot: 0, ..it } } else { it };
         let holders = Vec::from_iter(entry.restored_from().iter().map(doubt));
