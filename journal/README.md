@@ -409,6 +409,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [`checkpoint()` never returned if a coupled rank exited at once](bugs/rank-exits-at-birth.md)
 - [`drain` and `move` hung on a rank that had finished](bugs/drain-hangs-on-a-finished-rank.md)
 - [`drain` returned while the node still had a thread's pages](bugs/drain-returns-early.md)
+- [`drain` succeeded after an `undrain`, or undid it](bugs/drain-outlasts-an-undrain.md)
 - [`drain` trusted a rotten copy of a suspended thread](bugs/drain-trusts-a-rotten-checkpoint.md)
 - [`drain` waited without a word](bugs/drain-waits-in-silence.md)
 - [`drain`, `health` and `forget` each let the last good copy go](bugs/last-copies-were-let-go.md)

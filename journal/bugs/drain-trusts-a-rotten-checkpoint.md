@@ -6,7 +6,7 @@
 
 **Cause.** With nowhere to make a new copy, a drain counted on the remaining one unread. Only `forget` read checkpoints back.
 
-**Fix.** Both commands share one reading, of checkpoints and volumes. It outlasts a request, and has a damaged copy repaired.
+**Fix.** Both commands share one reading, of checkpoints and volumes. It outlasts a request, and has a damaged copy repaired. That alone made the drain hang, because a holder refused a checkpoint no newer than its rotten one. It now takes the same one from a repair.
 
 **Test.** `tests/cases/fleet/drain-trusts-a-rotten-checkpoint.py`.
 

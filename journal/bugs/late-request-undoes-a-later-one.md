@@ -8,6 +8,6 @@
 
 **Fix.** Clients number their attempts at each change. The leader remembers repeated requests for two minutes, which no silent connection outlasts, and ends their earlier attempts. It asks again for a request whose connection has been silent since before its term. A version on each node would have mended only `undrain`.
 
-**Test.** `tests/cases/clients/late-undrain-undoes-a-finished-drain.py`.
+**Test.** `tests/cases/clients/late-undrain-undoes-a-finished-drain.py`, and a second tester's four `tests/cases/requests/late-*.py`.
 
 **Cost.** After a failover, a connection that was kept open costs one more attempt. Other clients are guarded only if they send the header.

@@ -92,7 +92,7 @@ pub fn drain(node: &str) -> Result<()> {
     while !drained.is_done() {
         let before = steps_left(&drained);
         bar.set_position(at_first.saturating_sub(before));
-        drained = client.drain(node, DRAIN_GLANCE)?;
+        drained = client.watch_drain(node, DRAIN_GLANCE)?;
         let left = match drained.threads_left {
             0 => format!("{} copies", drained.copies_left),
             threads => format!("{threads} threads"),

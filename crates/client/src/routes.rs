@@ -223,6 +223,12 @@ impl Client {
         parse(&self.bytes(Method::POST, &path)?)
     }
 
+    /// The same for a drain that is under way. Fails if the node has been undrained.
+    pub fn watch_drain(&self, node: &str, at_most: Duration) -> Result<Drained, Error> {
+        let path = format!("nodes/{}/drain?only_watch=true&{}", escape(node), wait(at_most));
+        parse(&self.bytes(Method::POST, &path)?)
+    }
+
     pub fn undrain(&self, node: &str) -> Result<(), Error> {
         self.bytes(Method::POST, &format!("nodes/{}/undrain", escape(node))).map(drop)
     }

@@ -410,8 +410,18 @@ impl Held {
     }
 
     fn admits(&self, save: &Save) -> Result<(), Refusal> {
+        if self.is_mended_by(save) {
+            return Ok(());
+        }
         self.chain.admits(save)?;
         if save.base.is_some() { self.can_be_built_on() } else { Ok(()) }
+    }
+
+    /// Whether a repair brings the very checkpoint that has rotted here.
+    fn is_mended_by(&self, save: &Save) -> bool {
+        matches!(self.body, Body::Corrupt)
+            && (save.stamp, save.keep, save.base) == (self.chain.stamp, Some(save.stamp), None)
+            && save.epoch >= self.chain.sealed
     }
 
     fn can_be_built_on(&self) -> Result<(), Refusal> {
@@ -429,6 +439,10 @@ impl Held {
         image: &Image,
     ) -> Result<Option<Body>, Refusal> {
         self.admits(save)?;
+        if self.is_mended_by(save) {
+            self.chain = Chain { sealed: self.chain.sealed, ..Chain::default() };
+            self.offloaded = Offloaded::default();
+        }
         let mut image = image.clone();
         if save.base.is_some() {
             match &self.body {

@@ -5,7 +5,6 @@ The user then gives the opposite command, which returns too, and the stalled con
 `resume` lets a job go on, and `suspend` keeps it on disk (M8). But the resumed job goes back on disk for good, and the
 suspended one runs. CONTROL=1 loses the stalled bytes instead.
 """
-# Expected to fail.
 import time
 from concurrent.futures import ThreadPoolExecutor
 

@@ -5,7 +5,6 @@ The operator goes on to the next command, which is confirmed. Then the stalled c
 and any request may be repeated (F5). But the old copies lift a new quota, void a new token, delete a new tenant, and bring
 back a removed one. CONTROL=1 loses the stalled bytes instead.
 """
-# Expected to fail.
 import time
 from concurrent.futures import ThreadPoolExecutor
 

@@ -5,7 +5,6 @@ The user removes the job, and runs a corrected one, which succeeds. Then the sta
 repeated, and what is confirmed is durable (F5, D5). But `rm` has freed the key, so the old job runs a second time with nobody
 attached, and replaces the corrected result. CONTROL=1 loses the stalled bytes instead.
 """
-# Expected to fail.
 from late_copy import Stall
 from rig import SCRATCH, Cluster, build, cannot_tell, until, verdict
 

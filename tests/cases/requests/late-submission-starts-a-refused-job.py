@@ -4,7 +4,6 @@
 A refused job must not run (B20, C2, F5), since its script submits it again. But a refusal is not kept with its key. The quota
 comes free, the stalled connection recovers, and the job starts with nobody attached. CONTROL=1 loses the stalled bytes instead.
 """
-# Expected to fail.
 from late_copy import Stall
 from rig import SCRATCH, Cluster, build, cannot_tell, until, verdict
 

@@ -83,13 +83,23 @@ async fn step(
     Ok((pending, refusal))
 }
 
+#[derive(serde::Deserialize)]
+pub struct Watching {
+    /// Asks about a drain that is under way, and so undoes no `undrain`.
+    #[serde(default)]
+    only_watch: bool,
+}
+
 pub async fn drain(
     Admin(leader): Admin,
     Path(name): Path<String>,
     Query(patience): Query<Patience>,
+    Query(Watching { only_watch }): Query<Watching>,
 ) -> Result<Json<Drained>> {
     let deadline = patience.deadline();
-    leader.decide(|state| state.set_draining(&name, true)).await??;
+    if !only_watch {
+        leader.decide(|state| state.set_draining(&name, true)).await??;
+    }
     loop {
         let look =
             |state: &mut State| (state.drain_progress(&name), state.node_to_ask_about_moves(&name));

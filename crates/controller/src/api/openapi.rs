@@ -55,7 +55,12 @@ const ROUTES: &[(&str, &str, &str, &str)] = &[
     ("get /v1/health", "-", "Health", "Whether a machine may be lost now (administrator)"),
     ("get /v1/overview?shares_after_at", "-", "Overview", "All that the dashboard shows"),
     ("get /v1/nodes", "-", "[NodeInfo]", "List nodes"),
-    ("post /v1/nodes/{name}/drain?wait_s", "-", "Drained", "Empty a node (administrator)"),
+    (
+        "post /v1/nodes/{name}/drain?wait_s&only_watch",
+        "-",
+        "Drained",
+        "Empty a node (administrator)",
+    ),
     ("post /v1/nodes/{name}/undrain", "-", "-", "Let a node take threads (administrator)"),
     ("post /v1/nodes/{name}/forget?force", "-", "-", "Remove a node for good (administrator)"),
     ("get /v1/nodes/{name}/arrivals?from_serial", "-", "[ArrivalInfo]", "Moves in (administrator)"),

@@ -3,7 +3,7 @@
 //! The planner moves the threads. Their owners, or [repairs](super::repairs), move the copies.
 
 use super::{Node, State};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewater_model::api::Drained;
@@ -132,9 +132,10 @@ impl State {
 
     pub fn drain_progress(&mut self, name: &str) -> Result<Drained> {
         let id = self.node_id(name)?;
-        let is_undrained = !self.roster.is_draining(id);
-        let held =
-            self.holdings(id).filter(|it| is_undrained || self.roster.holds_up_drain(id, it));
+        if !self.roster.is_draining(id) {
+            return Err(Error::Refused(format!("node {name} has been undrained")));
+        }
+        let held = self.holdings(id).filter(|it| self.roster.holds_up_drain(id, it));
         let copies_left = (held.count() + self.arriving_copies(id)) as u64;
         let seen = &mut self.nodes.get_mut(&id).expect("it was just found").drain.copies_left;
         if seen.0 != copies_left {
@@ -143,9 +144,7 @@ impl State {
         let node = &self.nodes[&id];
         let living = self.living_on(node);
         let others = || self.nodes.values().filter(|other| other.is_usable());
-        let stuck = if is_undrained {
-            Some(format!("node {name} has been undrained"))
-        } else if living == 0 && (copies_left == 0 || others().next().is_some()) {
+        let stuck = if living == 0 && (copies_left == 0 || others().next().is_some()) {
             let changed_at = node.drain.copies_left.1.max(node.last_ordered);
             (copies_left > 0 && self.now > changed_at + COPIES_PATIENCE).then(|| COPIES_STAY.into())
         } else if others().next().is_none() {
