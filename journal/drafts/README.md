@@ -5,4 +5,3 @@ These patches are not part of the product, and none has been through the whole s
 
 | patch | is meant to fix |
 |---|---|
-| `store-caches.patch` | Stores' caches and buffers. It does not compile yet. |

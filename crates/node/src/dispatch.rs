@@ -192,6 +192,9 @@ async fn on_stream(node: &Arc<Node>, stream: BulkStream) -> io::Result<()> {
             replica::take_chunks(node, tenant, (name, room), writer, reader).await
         }
         Opening::ReadChunk(name, id) => replica::give_chunk(node, tenant, (name, id), writer).await,
+        Opening::ReadInput(job, range) => {
+            crate::stores::relay::give(node, (tenant, job), range, writer).await
+        }
         Opening::Probe => link::absorb(node, writer, reader).await,
         Opening::FetchLogs(wanted) => {
             unless_disk_hangs(node, serve::give_logs(node, tenant, sender, wanted, writer)).await

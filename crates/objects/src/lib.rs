@@ -79,17 +79,22 @@ impl Location {
 
     /// Gives `sink` the bytes of `range`, if this is still `object`. The range must not be empty.
     /// After a failure, what it was given is void.
-    pub async fn read(
+    pub async fn read<Sink: std::io::Write + Send + 'static>(
         &self,
         object: Object,
         range: Range<u64>,
-        mut sink: impl FnMut(&[u8]) -> Result<()>,
-    ) -> Result<()> {
+        mut sink: Sink,
+    ) -> Result<Sink> {
         let url = object.url.clone();
         let read = match &self.0 {
-            Backend::S3(s3) => s3.read(object, range, sink).await,
+            Backend::S3(s3) => {
+                let ours = |error: std::io::Error| StoreError::Node(error.to_string());
+                let read =
+                    s3.read(object, range, |piece| sink.write_all(piece).map_err(ours)).await;
+                read.and(Ok(sink))
+            }
             Backend::Folder(file) => {
-                on_thread(file, |it| it.read(object, range)).await.and_then(|bytes| sink(&bytes))
+                on_thread(file, |it| it.read(object, range, &mut sink).and(Ok(sink))).await
             }
         };
         read.map_err(|error| match error {

@@ -45,12 +45,7 @@ fn served(reply: String, token: Option<&str>) -> (Location, std::thread::JoinHan
 }
 
 async fn read(from: &Location, object: Object, range: Range<u64>) -> Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    let keep = |piece: &[u8]| {
-        bytes.extend(piece);
-        Ok(())
-    };
-    from.read(object, range, keep).await.and(Ok(bytes))
+    from.read(object, range, Vec::new()).await
 }
 
 fn object() -> Object {

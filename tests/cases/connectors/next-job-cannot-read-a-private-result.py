@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 # Needs root.
 """Each machine has its own uid for the node, as the `useradd` in OPERATIONS.md lets it. A job publishes `result` with mode 0600, as
 `mkstemp` and a rename do, and an array that is `--after` it reads that.

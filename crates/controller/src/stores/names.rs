@@ -183,7 +183,7 @@ impl Publisher<'_> {
         for (array, tasks) in
             leader.decide_at_once(|state| state.unmarked_publishers(tenant, modified_at))
         {
-            let files = match leader.list_files(array.into()).await.map_err(StoreError::from) {
+            let files = match leader.list_remaining_files(array).await.map_err(StoreError::from) {
                 Ok((files, _)) => files,
                 Err(error) if error.may_pass() => return Err(error),
                 Err(_) => continue,

@@ -1,5 +1,6 @@
 //! Does in a user's store what the leader asks.
 
+use super::turns::Kind;
 use crate::Node;
 use crate::volumes::read::read_chunk;
 use bytes::Bytes;
@@ -15,7 +16,14 @@ const CHUNKS_AT_ONCE: usize = 2;
 
 pub async fn answer(node: Arc<Node>, call: StoreCall) -> Result<StoreReply, StoreError> {
     let flow = Flow { tenant: call.tenant, weight: 1.0, class: Class::Checkpoint };
-    let turn = node.store_turns.take(&call).await?;
+    let take =
+        |kind| node.store_turns.take(call.tenant, &call.access, &call.url, kind, call.patience);
+    let turn = match call.op {
+        // It reaches no store, and must be answered while that hangs.
+        StoreOp::Mounts => None,
+        StoreOp::List { .. } if call.url.is_folder() => Some(take(Kind::Listing).await?),
+        _ => Some(take(Kind::Call).await?),
+    };
     let work = node.pool.clone();
     let outcome = work.run(flow, async move || carry_out(&node, flow, call).await).await;
     drop(turn);

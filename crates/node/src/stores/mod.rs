@@ -6,6 +6,8 @@
 mod cache;
 pub mod calls;
 mod fetcher;
+pub mod relay;
+mod slot_writer;
 mod slots;
 mod turns;
 

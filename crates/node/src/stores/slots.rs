@@ -56,14 +56,16 @@ impl Slots {
     }
 
     /// A slot to fill, which must then be [inserted](Self::insert) or [released](Self::release).
-    pub fn take(&mut self, most: u64) -> u64 {
-        let is_full = self.in_use() >= most || self.finished.len() > FINISHED_KEPT;
-        is_full.then(|| self.evict()).flatten().or_else(|| self.free.pop_first()).unwrap_or_else(
-            || {
-                self.len += 1;
-                self.len - 1
-            },
-        )
+    /// `None` if `most` are all being filled.
+    pub fn take(&mut self, most: u64) -> Option<u64> {
+        if self.in_use() >= most {
+            return self.evict();
+        }
+        let finished = (self.finished.len() > FINISHED_KEPT).then(|| self.evict()).flatten();
+        finished.or_else(|| self.free.pop_first()).or_else(|| {
+            self.len += 1;
+            Some(self.len - 1)
+        })
     }
 
     pub fn release(&mut self, slot: u64) {
@@ -114,7 +116,7 @@ mod tests {
         let is_fetched = |&range: &u64| {
             let is_absent = slots.find(range, None).is_none();
             if is_absent {
-                let slot = slots.take(50);
+                let slot = slots.take(50).unwrap();
                 slots.insert(range, slot, Vec::new());
             }
             slots.finish(range);

@@ -5,38 +5,55 @@
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::Arc;
-use tidewater_model::{TenantId, objects::StoreError};
-use tidewater_protocol::wire::stores::{StoreCall, StoreOp};
+use std::time::Duration;
+use tidewater_model::TenantId;
+use tidewater_model::objects::{Access, StoreError, Url};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-const CALLS_AT_ONCE: usize = 32;
-const LISTINGS_AT_ONCE: usize = 2;
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Kind {
+    Call,
+    /// Of a folder.
+    Listing,
+    /// A read for another node.
+    Relay,
+}
 
-/// By tenant, allowed store, and whether they are for listing folders.
+impl Kind {
+    fn most_at_once(self) -> usize {
+        match self {
+            Self::Call => 32,
+            Self::Listing => 2,
+            Self::Relay => 4,
+        }
+    }
+}
+
+/// By tenant, allowed store and kind.
 #[derive(Default)]
 pub struct Turns(Mutex<HashMap<Key, Arc<Semaphore>>>);
 
-type Key = (TenantId, String, bool);
+type Key = (TenantId, String, Kind);
 
 impl Turns {
-    /// Waits for as long as the caller does. A call that reaches no store needs no turn.
-    pub async fn take(&self, call: &StoreCall) -> Result<Option<OwnedSemaphorePermit>, StoreError> {
-        let is_listing = match call.op {
-            StoreOp::Mounts => return Ok(None),
-            StoreOp::List { .. } => call.url.is_folder(),
-            _ => false,
-        };
-        let store = call.access.check(&call.url).map_err(StoreError::Refused)?;
+    pub async fn take(
+        &self,
+        tenant: TenantId,
+        access: &Access,
+        url: &Url,
+        kind: Kind,
+        patience: Duration,
+    ) -> Result<OwnedSemaphorePermit, StoreError> {
+        let store = access.check(url).map_err(StoreError::Refused)?;
         let turns = {
             let mut all = self.0.lock();
             all.retain(|_, turns| Arc::strong_count(turns) > 1);
-            let most = if is_listing { LISTINGS_AT_ONCE } else { CALLS_AT_ONCE };
-            let key = (call.tenant, store.to_string(), is_listing);
-            all.entry(key).or_insert_with(|| Semaphore::new(most).into()).clone()
+            let key = (tenant, store.to_string(), kind);
+            all.entry(key).or_insert_with(|| Semaphore::new(kind.most_at_once()).into()).clone()
         };
-        let turn = tokio::time::timeout(call.patience, turns.acquire_owned()).await;
+        let turn = tokio::time::timeout(patience, turns.acquire_owned()).await;
         let busy =
             |_| StoreError::Node(format!("a node's earlier calls to {store} have not returned"));
-        turn.map(Result::ok).map_err(busy)
+        turn.map(|it| it.expect("it is never closed")).map_err(busy)
     }
 }

@@ -36,6 +36,8 @@ pub enum Opening {
     WriteChunks(VolumeName, ChunkRoom),
     /// Answered by `Option<ChunkHead>`.
     ReadChunk(VolumeName, ChunkId),
+    /// Answered by the bytes of this range of the job's remote inputs.
+    ReadInput(JobId, u64),
 }
 
 /// The bytes of a file's chunk follow it.

@@ -71,7 +71,7 @@ impl Node {
         }
     }
 
-    async fn open_stream(
+    pub(crate) async fn open_stream(
         &self,
         address: &str,
         flow: Flow,

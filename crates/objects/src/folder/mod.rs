@@ -23,6 +23,7 @@ use tidewater_model::objects::{Maker, Mount, Object, StoreError, Url, Writer};
 const PARTIAL: [&str; 2] = [".tidewater-", ".partial"];
 /// Nodes with other uids may take over that folder. Nobody else can list it, or guess the names in it.
 const STAGING_MODE: u32 = 0o733;
+const PIECE_BYTES: usize = 64 << 10;
 const NO_WAITING: i32 = libc::O_NONBLOCK | libc::O_NOCTTY;
 
 #[derive(Clone)]
@@ -130,19 +131,23 @@ impl SharedFile {
         Ok(found.files)
     }
 
-    pub fn read(&self, object: Object, range: Range<u64>) -> io::Result<Vec<u8>> {
+    pub fn read(&self, object: Object, range: Range<u64>, sink: &mut impl Write) -> io::Result<()> {
         let root = self.open_root()?;
         let place = object.version.rsplit('@').next().unwrap_or_default();
-        let read = || {
+        let mut read = || {
             let path = self.path_of(&self.url);
             let file = afresh(&root, &path, || open(&root, &path, OpenOptions::new().read(true)))?;
-            let mut bytes = vec![0; (range.end - range.start) as usize];
-            let read = file.read_exact_at(&mut bytes, range.start);
+            let mut buffer = vec![0; PIECE_BYTES];
+            let read = range.clone().step_by(PIECE_BYTES).try_for_each(|offset| {
+                let piece = &mut buffer[..PIECE_BYTES.min((range.end - offset) as usize)];
+                file.read_exact_at(piece, offset)?;
+                sink.write_all(piece)
+            });
             // A write changes the file's times before its bytes, so this comes last.
             if describe(self.url.clone(), &Metadata::from_file(&file)?, place) != object {
                 return Err(io::Error::other(StoreError::Changed(self.url.clone())));
             }
-            read.and(Ok(bytes))
+            read
         };
         read().or_else(|error| {
             // What 8d25f939 listed has the root's inode for a place.
@@ -248,7 +253,14 @@ impl SharedFile {
     ) -> io::Result<String> {
         let mut file = open(&self.open_root()?, upload.as_ref(), OpenOptions::new().write(true))?;
         file.seek(SeekFrom::Start(offset))?;
-        contents.iter().try_for_each(|piece| file.write_all(piece))?;
+        for (nth, piece) in contents.iter().enumerate() {
+            // Zeros stay a hole. The part's last byte is written all the same, since parts that set the length would race.
+            let is_last = nth + 1 == contents.len();
+            let is_hole = piece.chunks(4096).all(|page| *page == [0; 4096][..page.len()]);
+            let skipped = if is_hole { piece.len().saturating_sub(is_last.into()) } else { 0 };
+            file.seek_relative(skipped as i64)?;
+            file.write_all(&piece[skipped..])?;
+        }
         file.sync_all().and(Ok(String::new()))
     }
 
