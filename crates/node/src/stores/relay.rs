@@ -24,7 +24,7 @@ pub async fn choose_peers(node: &Node, count: usize) -> Vec<String> {
     let (session, here) = (node.session.lock().clone(), node.spec.name.clone());
     let Some(session) = session else { return Vec::new() };
     let chosen = session.query(move |it| {
-        let others = it.roster.members().filter(|it| it.session.is_some() && it.spec.name != here);
+        let others = it.roster.all_live().filter(|it| it.spec.name != here);
         others.choose_multiple(&mut rand::rng(), count).iter().map(|it| it.spec.contact()).collect()
     });
     chosen.await.unwrap_or_default()

@@ -51,10 +51,6 @@ impl Roster {
         self.find_attainable();
     }
 
-    pub fn members(&self) -> impl Iterator<Item = &Member> {
-        self.members.values()
-    }
-
     pub fn set_may_be_alone(&mut self, may_be_alone: bool) {
         self.may_be_alone = may_be_alone;
     }

@@ -84,6 +84,15 @@ impl RemoteFiles {
         })
     }
 
+    /// Asks for the ranges at these offsets.
+    pub fn fetch_ahead(&self, offsets: &[u64]) {
+        for offset in offsets.iter().filter(|&&it| self.map.block_bytes(it - it % BLOCK) > 0) {
+            let mut table = self.table.lock();
+            table.want(offset / RANGE_BYTES, None);
+            self.ask(&mut table);
+        }
+    }
+
     fn read_block(&self, offset: u64, block: &mut [u8], waiter: Option<ThreadId>) -> bool {
         let (range, within) = (offset / RANGE_BYTES, offset % RANGE_BYTES);
         let (bytes, padding) = block.split_at_mut(self.map.block_bytes(offset));

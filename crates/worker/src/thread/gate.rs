@@ -27,6 +27,7 @@ impl Thread {
             call::SIZE => self.io.ranks() as i64,
             call::PARENT => self.io.parent().map_or(error::NO_SUCH_THREAD, id),
             call::SEND => {
+                self.require_mapped(&[[c, d]])?;
                 let sent = ready(self.io.try_send(ThreadId(a), b, self.space.bytes(c, d)?, fx))?;
                 sent.map_or_else(MailError::code, |()| 0)
             }

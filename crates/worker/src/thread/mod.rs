@@ -69,6 +69,8 @@ pub struct Thread {
     stalls: Stalls,
     /// Set while it waits for a range of a remote input, to how much its call has read.
     remote_wait: Option<u64>,
+    /// How many of the ranges that its call needs have come. A small cache may have lost them again.
+    remote_ranges_seen: usize,
     spins: linux::SpinDetector,
     /// Work reported since it was last collected.
     pub progress: u64,
@@ -296,6 +298,7 @@ impl Thread {
             spare_extents,
             stalls,
             remote_wait: None,
+            remote_ranges_seen: 0,
             spins,
             progress: 0,
         };

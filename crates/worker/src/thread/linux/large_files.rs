@@ -128,6 +128,9 @@ impl Thread {
         let outcome =
             skip(buffers, self.done_bytes()).into_iter().try_for_each(|[mut at, mut left]| {
                 while left > 0 {
+                    if is_write {
+                        self.require_mapped(&[[at, left.min(CHUNK_BYTES)]])?;
+                    }
                     let copy = |space: &mut Space, block: &Block, Range { start, end }| {
                         Ok(match is_write {
                             true => space.copy_to_block(block, start, at, end - start),

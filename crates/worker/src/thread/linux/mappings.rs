@@ -115,7 +115,8 @@ impl Thread {
                 }
             }
         }
-        self.require_remote(&source, 0)?;
+        let is_copy = fixed || access.protection != libc::PROT_READ;
+        self.require_remote_part(&source, offset, if is_copy { len } else { 0 })?;
         let code = self.shared_code(&source).filter(|_| !access.charged);
         match source {
             Node::Zero => {}

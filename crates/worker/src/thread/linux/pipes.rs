@@ -239,6 +239,8 @@ impl Thread {
     ) -> Outcome {
         buffers.iter().try_for_each(|&[address, len]| self.space.bytes(address, len).map(drop))?;
         let (wanted, earlier) = (total(&buffers), self.call_progress().unwrap_or(0));
+        let next = limit(skip(buffers, earlier), MOST_CAPACITY_BYTES);
+        self.require_mapped(&next)?;
         let Object::Pipe(Pipe { ring: Some(ring), start, len, readers, .. }) =
             self.system.objects.get_mut(id)
         else {
@@ -248,7 +250,7 @@ impl Thread {
             return self.break_pipe();
         }
         let room = Some(ring.len() - *len).filter(|&room| wanted > ATOMIC_BYTES || wanted <= room);
-        let taken = limit(skip(buffers, earlier), room.unwrap_or(0));
+        let taken = limit(next, room.unwrap_or(0));
         let done = earlier + total(&taken);
         for [mut address, mut left] in taken {
             while left > 0 {

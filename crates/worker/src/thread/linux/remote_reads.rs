@@ -2,9 +2,12 @@
 
 use super::transfers::Buffer;
 use super::tree::Node;
-use crate::remote_inputs::RemoteFiles;
+use crate::remote_inputs::{RemoteFiles, ranges::RANGE_BYTES};
 use crate::thread::{Outcome, Stop, Thread};
 use std::ops::Range;
+
+/// No more of a call's ranges are fetched before it begins, since the node's cache might not keep them.
+const MOST_AWAITED_RANGES: usize = 32;
 
 impl Thread {
     /// Where the file lies among the remote inputs, if it is one.
@@ -43,6 +46,50 @@ impl Thread {
             }
             _ => Ok(()),
         }
+    }
+
+    /// The same for this part of the file, and then its start.
+    pub(super) fn require_remote_part(
+        &mut self,
+        node: &Node,
+        offset: u64,
+        len: u64,
+    ) -> Outcome<()> {
+        let Some((files, all)) = self.as_remote(node) else { return Ok(()) };
+        let start = all.start.saturating_add(offset);
+        let parts =
+            [start..all.end.min(start.saturating_add(len)), all.start..all.end.min(all.start + 1)];
+        self.require_parts(files, parts.into_iter())
+    }
+
+    /// Stops a call until those of its buffers have come that are mappings of remote inputs.
+    pub(in crate::thread) fn require_mapped(&mut self, buffers: &[Buffer]) -> Outcome<()> {
+        let inputs = &self.program.files.inputs;
+        let Some(files) = inputs.remote_files() else { return Ok(()) };
+        let part = |&[address, len]: &Buffer| {
+            inputs.remote_at(address).map(|(_, at)| at..at.saturating_add(len))
+        };
+        let parts = Vec::from_iter(buffers.iter().filter_map(part));
+        self.require_parts(files, parts.into_iter())
+    }
+
+    fn require_parts(
+        &mut self,
+        files: &RemoteFiles,
+        parts: impl Iterator<Item = Range<u64>>,
+    ) -> Outcome<()> {
+        let starts = parts.filter(|part| !part.is_empty()).flat_map(|part| {
+            let later = (part.start + 1).next_multiple_of(RANGE_BYTES)..part.end;
+            [part.start].into_iter().chain(later.step_by(RANGE_BYTES as usize))
+        });
+        let starts = Vec::from_iter(starts.take(MOST_AWAITED_RANGES).skip(self.remote_ranges_seen));
+        files.fetch_ahead(&starts);
+        for offset in starts {
+            self.require_offset(files, offset)?;
+            self.remote_ranges_seen += 1;
+        }
+        self.remote_ranges_seen = 0;
+        Ok(())
     }
 
     /// Maps the block at `address`, if that lies in a remote input.

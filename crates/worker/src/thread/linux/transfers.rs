@@ -224,8 +224,9 @@ impl Thread {
         ready(self.io.try_mark_files(fx))?;
         while self.state.process.streamed_bytes < total(&buffers) {
             let rest = skip(buffers.clone(), self.state.process.streamed_bytes);
-            let mut bytes = Vec::new();
-            for [address, len] in limit(rest, LARGEST_OUTPUT_BYTES) {
+            let (next, mut bytes) = (limit(rest, LARGEST_OUTPUT_BYTES), Vec::new());
+            self.require_mapped(&next)?;
+            for [address, len] in next {
                 bytes.extend_from_slice(self.space.bytes(address, len)?);
             }
             self.state.process.streamed_bytes +=
@@ -255,7 +256,9 @@ impl Thread {
             self.outdate_views(file, start..end);
             self.note_modified(Node::Written(file));
             return Ok(done);
-        } else if end > self.contents(file).len && end > start {
+        }
+        self.require_mapped(&buffers)?;
+        if end > self.contents(file).len && end > start {
             self.resize(file, end, fx)?;
         }
         self.outdate_views(file, start..end);
