@@ -18,3 +18,6 @@ That leaves a process for each thread, which is another design, or probes, which
 
 A second look, by someone else, agreed. A frame that fits [the stack's room](stack-stops-at-16-mib.md) is now served, with probes or without, so only a program that overflows its stack is exposed. A wider gap would move the size at which that happens and no more:
 a job's 80 TiB are shared by up to millions of threads. Nor can such programs be refused when they are submitted, since right ones subtract a variable from the stack pointer too.
+
+A third attempt would have given neighbouring homes different protection keys in turn, set in `Backing::track` and switched in `Station::enter`. That would stop any leap of under 15 homes.
+It was not built, because the test machines' processors offer no such keys.

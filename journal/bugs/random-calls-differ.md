@@ -6,7 +6,7 @@
 
 **Cause.** Each call had been written from its manual.
 
-**Fix.** Each gives Linux's answer. Lowered limits on memory bind too, and one on CPU time gets a notice.
+**Fix.** Each gives Linux's answer. Lowered limits on memory bind too, and one on CPU time gets a notice. The first process has a living parent, since watchdogs took it for an orphan.
 
 **Test.** `tests/cases/programs/random-calls-match-linux.py`. `SEEDS` makes it longer.
 

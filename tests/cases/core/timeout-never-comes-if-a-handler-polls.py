@@ -10,5 +10,8 @@ from rig import Cluster, build, verdict
 
 program = build(Path(__file__).with_name("interrupted-receives.c"))
 with Cluster(nodes=2, cpus=1) as cluster:
-    status, out, err = cluster.call("run", program, "--", "tick" if os.environ.get("CONTROL") else "poll", limit=30)
-verdict(status == 0 and 3.9 < float(out) < 10, f"the receive should take 4 s; within 30 s the job's status was {status}, and its output {out + err!r}")
+    for way in ["tick"] if os.environ.get("CONTROL") else ["poll", "jump-from-a-receive"]:
+        status, out, err = cluster.call("run", program, "--", way, limit=30)
+        if not (status == 0 and 3.9 < float(out) < 10):
+            verdict(False, f"the receive should take 4 s; within 30 s the status of {way} was {status}, and its output {out + err!r}")
+verdict(True, "each receive took 4 s")

@@ -10,10 +10,11 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <sys/auxv.h>
 #include <sys/epoll.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -140,8 +141,19 @@ int main(int argc, char **argv) {
         signal(SIGSEGV, jump), *table = 8, SHOW(mprotect(table, 4096, PROT_READ)), SHOW(pread(file, table, 1, 0));
         if (!sigsetjmp(back, 1)) *(volatile char *)table = 9;
         SHOW(*(volatile char *)table);
-        /* A dynamic program's data are a private mapping, which PROGRAMS.md says is not reset. */
-        if (!getauxval(AT_BASE)) madvise(table, 4096, MADV_DONTNEED), SHOW(*(volatile char *)table);
+        madvise(table, 4096, MADV_DONTNEED), SHOW(*(volatile char *)table);
+    }
+    WAY("settings") {
+        SHOW(getppid() == 1), SHOW(kill(getppid(), 0));
+        SHOW(prctl(PR_SET_NAME, "a name that is too long")), SHOW(prctl(PR_GET_NAME, bytes)), puts(bytes);
+        SHOW(setrlimit(RLIMIT_AS, &(struct rlimit){200 << 20, 200 << 20}));
+        for (long mib = 100; mib <= 300; mib += 200) SHOW(mmap(0, mib << 20, RW, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) == MAP_FAILED);
+    }
+    WAY("view-of-a-large-file") {
+        for (int mib = 0; mib < 50; mib++) memset(bytes, mib, sizeof bytes), pwrite(file, bytes, sizeof bytes, mib << 20);
+        volatile char *copy = mmap(0, 8 << 20, PROT_READ, MAP_PRIVATE, file, 40 << 20);
+        if (!fork()) pwrite(file, "new", 3, 41 << 20), _exit(0);
+        close(file), unlink("file"), wait(0), SHOW(copy[0]), SHOW(copy[1 << 20]), SHOW(copy[(1 << 20) + 3]);
     }
     WAY("proc") {
         int child = fork();

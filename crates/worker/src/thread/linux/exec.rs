@@ -315,6 +315,15 @@ impl Thread {
             let zeros_start = pages.start + len.next_multiple_of(PAGE_BYTES);
             self.space.protect(pages.start..zeros_start, Access { lasting: true, ..access })?;
             self.space.protect(zeros_start..pages.end, access)?;
+            self.forget_copies(&pages);
+            if segment.writable && self.behaves_as(tidewater_model::Behaviour::V3) {
+                self.note_copy(
+                    file.node.clone(),
+                    segment.file.start - lead,
+                    pages.start..zeros_start,
+                    access,
+                );
+            }
         }
         Ok(base)
     }

@@ -25,7 +25,13 @@ impl Thread {
             _ => it.group == number,
         });
         let meant = Vec::from_iter(meant.map(|it| it.number));
-        if meant.is_empty() && id > 0 && signal != 0 && !self.state.process.fibres.has_had(number) {
+        if signal == 0 && self.launcher_id() == Some(id as u64) {
+            return Ok(0);
+        } else if meant.is_empty()
+            && id > 0
+            && signal != 0
+            && !self.state.process.fibres.has_had(number)
+        {
             return self.unsupported("a signal to another rank's process", libc::ESRCH);
         } else if meant.is_empty() {
             return fail(libc::ESRCH);

@@ -176,7 +176,7 @@ impl Thread {
     }
 
     /// The file has been copied to `range`, from `offset` on.
-    fn note_copy(&mut self, node: Node, offset: u64, range: Range<u64>, access: Access) {
+    pub(super) fn note_copy(&mut self, node: Node, offset: u64, range: Range<u64>, access: Access) {
         let offset = offset.min(i64::MAX as u64);
         match node {
             Node::Written(file) if !self.behaves_as(Behaviour::V3) => {

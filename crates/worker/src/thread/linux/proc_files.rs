@@ -145,8 +145,8 @@ impl Thread {
             _ => 'R',
         };
         let (id, group, count) = (self.id_of(fibre), self.id_of(process.group), fibres().count());
-        let [parent, session] =
-            [process.parent, process.session].map(|it| it.map_or(1, |it| self.id_of(it)));
+        let (parent, session) =
+            (self.parent_id_of(process), process.session.map_or(1, |it| self.id_of(it)));
         let (is_v3, command) =
             (self.behaves_as(Behaviour::V3), self.system.additions.commands.get(&process.number));
         let name = String::from_utf8_lossy(self.name_of(process, fibre));

@@ -9,6 +9,7 @@ use crate::thread::{Outcome, Stop, Thread};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::mem::{replace, swap};
+use tidewater_model::Behaviour;
 
 /// Each process but the first is charged this until it has been waited for, for its part of the record.
 pub(super) const OVERHEAD_BYTES: u64 = 64 << 10;
@@ -177,7 +178,17 @@ impl Thread {
     }
 
     pub(super) fn getppid(&self) -> u64 {
-        self.system.processes.running.parent.map_or(1, |parent| self.id_of(parent))
+        self.parent_id_of(&self.system.processes.running)
+    }
+
+    pub(super) fn parent_id_of(&self, process: &Member) -> u64 {
+        let launcher = self.launcher_id().filter(|_| process.number == 0);
+        process.parent.map(|parent| self.id_of(parent)).or(launcher).unwrap_or(1)
+    }
+
+    /// The first process's parent, which it can see is alive and nothing more. Watchdogs take a child of 1 for an orphan.
+    pub(super) fn launcher_id(&self) -> Option<u64> {
+        self.behaves_as(Behaviour::V3).then(|| self.pid() - 1)
     }
 
     pub(super) fn getpgid(&self, id: u64) -> Outcome {
