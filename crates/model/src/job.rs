@@ -79,9 +79,16 @@ pub struct Job {
     pub machine_bytes: Option<u64>,
     /// The storage that its tenant had left when it was admitted, if that has a limit.
     pub storage_bytes: Option<u64>,
+    /// The part of `birth_bytes` that is only reserved. A thread asks before it uses that, and is never refused.
+    pub reserved_bytes: u64,
 }
 
 impl Job {
+    /// What a thread takes before it has used its reserve, and after it has exited.
+    pub fn bare_bytes(&self) -> u64 {
+        self.birth_bytes.saturating_sub(self.reserved_bytes)
+    }
+
     /// How users name it.
     pub fn reference(&self) -> JobRef {
         self.task.map_or(self.id.into(), |it| JobRef { job: it.array, task: Some(it.index) })

@@ -155,5 +155,6 @@ fn job(tenant: u32) -> Job {
         task: None,
         machine_bytes: None,
         storage_bytes: None,
+        reserved_bytes: 0,
     }
 }

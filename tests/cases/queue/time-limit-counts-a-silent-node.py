@@ -4,7 +4,6 @@
 A job of three ranks needs about 6 s, and has `--time 20s`. Rank 0's node and its checkpoint's other holder lose power for 30 s and return.
 Meanwhile another rank, on a third node, only waits for rank 0's message. QUEUE.md says that time on a silent node does not count, so the job
 should succeed. It ends with 124 and "raise --time". CONTROL=1 takes all three nodes away for as long, and the job succeeds."""
-# Expected to fail.
 import time
 
 from queue_common import CONTROL, STEPS, info

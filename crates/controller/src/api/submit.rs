@@ -66,12 +66,14 @@ pub async fn submit(caller: Caller, Json(submit): Json<Submit>) -> Result<Json<J
         submit.key.clone()
     };
     let one_cpu_kind = submit.one_cpu_kind;
+    let reserve_bytes = submit.batch.reserve_bytes.map_or(0, |it| it - it % PAGE_BYTES);
     let spec = specify(submit, footprint, &sizes[1..])?;
     let admission = Admission {
         tenant,
         key,
         spec,
         footprint,
+        reserve_bytes,
         seed: rand::random(),
         one_cpu_kind,
         terms,
@@ -239,9 +241,8 @@ fn inspect(store: &Store, submit: &Submit, bytes: u64) -> Result<Footprint> {
             Size(reserve_bytes)
         )));
     }
-    let birth_bytes = footprint.birth_bytes.max(reserve_bytes - reserve_bytes % PAGE_BYTES);
     let home_bytes = Extent::class_for(footprint.home_bytes).unwrap_or(u64::MAX);
-    Ok(Footprint { home_bytes, birth_bytes, ..footprint })
+    Ok(Footprint { home_bytes, ..footprint })
 }
 
 fn specify(submit: Submit, program: Footprint, input_sizes: &[u64]) -> Result<JobSpec> {

@@ -7,7 +7,7 @@ use tidewater_protocol::directory::{Outcome, Undelivered};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Meter {
-    /// For how long it has had a thread on a node.
+    /// For how long it has been able to run, or has computed.
     pub running: Duration,
     pub cpu: Duration,
     pub peak_bytes: u64,

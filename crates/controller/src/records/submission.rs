@@ -91,6 +91,8 @@ struct StoredSubmission {
     has_remote_inputs: bool,
     #[serde(default)]
     storage_bytes: Option<u64>,
+    #[serde(default)]
+    reserved_bytes: u64,
 }
 
 impl From<Submission> for StoredSubmission {
@@ -109,6 +111,7 @@ impl From<Submission> for StoredSubmission {
             task,
             machine_bytes,
             storage_bytes,
+            reserved_bytes,
         } = job;
         let JobSpec {
             name,
@@ -147,6 +150,7 @@ impl From<Submission> for StoredSubmission {
             task,
             machine_bytes,
             storage_bytes,
+            reserved_bytes,
             label,
             array,
             time_limit,
@@ -177,6 +181,7 @@ impl From<StoredSubmission> for Submission {
             task,
             machine_bytes,
             storage_bytes,
+            reserved_bytes,
             label,
             array,
             time_limit,
@@ -195,6 +200,7 @@ impl From<StoredSubmission> for Submission {
             task,
             machine_bytes,
             storage_bytes,
+            reserved_bytes,
         };
         let StoredSubmission { key, tenant_name, submitted_at, nodes, .. } = stored;
         let terms = Terms { label, array, time_limit };

@@ -19,6 +19,10 @@ use tidewater_protocol::wire::control::Spent;
 const METER_EVERY: Duration = Duration::from_millis(100);
 /// A job that has been given a node is in its reports within this time. Any more is not counted.
 const REPORTED_WITHIN: Duration = Duration::from_millis(500);
+/// A longer time between two meterings was the leader's own pause.
+const LONGEST_GAP: Duration = Duration::from_secs(2);
+/// A new leader saves time that counts against a limit this often, so that short terms add up too.
+const FIRST_SAVES_EVERY: Duration = Duration::from_secs(1);
 const SAVE_EVERY: Duration = Duration::from_secs(5);
 /// Metering takes no more than this part of the leader's time.
 const TIME_DIVISOR: u32 = 100;
@@ -36,6 +40,8 @@ pub(super) struct Unsaved {
     /// The uptimes at which it was last metered, and saved.
     metered_at: Option<Duration>,
     saved_at: Option<Duration>,
+    /// The part of its present wait for the cluster that has not been counted as running.
+    held_up: Duration,
 }
 
 impl Unsaved {
@@ -62,6 +68,9 @@ impl State {
         sessions[at].1 += more;
         meter.cpu = meter.cpu.saturating_add(more);
         meter.peak_bytes = meter.peak_bytes.max(spent.peak_bytes);
+        let computed = more.min(job.unsaved.held_up);
+        job.unsaved.held_up -= computed;
+        meter.running += computed;
         job.unsaved.usage.cpu_s += more.as_secs_f64();
     }
 
@@ -70,7 +79,7 @@ impl State {
             return;
         }
         let (began, loads, uptime) = (clock::now(), self.loads(|_| true), self.uptime);
-        let seen = self.jobs_seen_running();
+        let (seen, held_up) = (self.jobs_seen_running(), self.held_up_jobs(&loads));
         let (mut to_save, mut overdue, mut sizes) = (Vec::new(), Vec::new(), Vec::new());
         for (id, tally) in self.directory.jobs() {
             let job = self.jobs.get_mut(&id).expect("a running job is on record");
@@ -85,7 +94,12 @@ impl State {
                 job.unsaved.usage.memory_gib_s +=
                     bytes as f64 / f64::from(1 << 30) * elapsed.as_secs_f64();
                 let meter = &mut job.account.meter;
-                meter.running += elapsed;
+                if held_up.contains(&id) || elapsed > LONGEST_GAP {
+                    job.unsaved.held_up += elapsed;
+                } else {
+                    meter.running += elapsed;
+                    job.unsaved.held_up = Duration::ZERO;
+                }
                 meter.peak_bytes = meter.peak_bytes.max(bytes);
                 let limit = job.submission.terms.time_limit;
                 overdue
@@ -93,7 +107,10 @@ impl State {
             }
             sizes
                 .extend(job.submission.job.task.map(|it| (it.array, job.account.meter.peak_bytes)));
-            let is_due = uptime >= *job.unsaved.saved_at.get_or_insert(uptime) + SAVE_EVERY;
+            let is_early =
+                job.submission.terms.time_limit.is_some() && self.now < self.led_since + SAVE_EVERY;
+            let every = if is_early { FIRST_SAVES_EVERY } else { SAVE_EVERY };
+            let is_due = uptime >= *job.unsaved.saved_at.get_or_insert(uptime) + every;
             to_save.extend((is_due && job.unsaved.usage != Usage::default()).then_some(id));
         }
         sizes.into_iter().for_each(|(array, bytes)| self.note_task_size(array, bytes));

@@ -22,6 +22,8 @@ pub struct Admission {
     pub key: String,
     pub spec: JobSpec,
     pub footprint: Footprint,
+    /// The least that each thread is charged.
+    pub reserve_bytes: u64,
     pub seed: [u8; 32],
     pub one_cpu_kind: bool,
     pub terms: Terms,
@@ -126,7 +128,8 @@ impl State {
         }
         let removed = || Error::Refused("the tenant has been removed".into());
         let quota = self.tenants.get(&tenant).ok_or_else(removed)?.quota();
-        let Footprint { birth_bytes, home_bytes, .. } = footprint;
+        let Footprint { birth_bytes: bare_bytes, home_bytes, .. } = footprint;
+        let birth_bytes = bare_bytes.max(admission.reserve_bytes);
         Directory::check_ranks(spec.ranks, home_bytes)
             .map_err(|it| Error::Refused(it.to_string()))?;
         let job = Job {
@@ -139,6 +142,7 @@ impl State {
             home_bytes,
             behaviour: Behaviour::CURRENT,
             task: None,
+            reserved_bytes: birth_bytes - bare_bytes,
             machine_bytes: Some(self.machine_bytes(spec, quota, birth_bytes).max(birth_bytes)),
             storage_bytes: self
                 .storage_limit(tenant)

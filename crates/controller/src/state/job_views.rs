@@ -14,6 +14,7 @@ pub(super) type Loads = BTreeMap<JobId, Load>;
 #[derive(Clone, Copy, Default)]
 pub(super) struct Load {
     unsaved_threads: u64,
+    file_waits: u64,
     is_refused_mail_room: bool,
     pub is_cramped: bool,
     /// What its requests wait for, and the size that the largest waiting thread would then have.
@@ -65,6 +66,7 @@ impl State {
         for part in reported.filter(|part| is_wanted(part.job)) {
             let load = loads.entry(part.job).or_default();
             load.nodes += u64::from(part.threads > 0);
+            load.file_waits += part.file_waits;
             load.runnable += part.runnable;
             load.unsaved_threads += part.unsaved_threads;
             load.is_cramped |= part.wanted_bytes > 0;
@@ -179,6 +181,7 @@ impl State {
                     load.unsaved_threads,
                 )
             })
+            .or_else(|| self.awaited_files(load.file_waits))
             .or_else(|| self.why_suspended(id, tally))
             .or_else(|| self.awaited_memory(id, load.is_cramped))
             .or_else(|| load.is_refused_mail_room.then(|| NO_MAIL_ROOM.into()))

@@ -153,7 +153,7 @@ impl State {
         let had_bytes = tally.recoveries.min(1) * account.meter.peak_bytes;
         self.ledger.set_patience(id, history.start.map_or(had_bytes, |_| u64::MAX));
         self.ledger.set_admitted_with(id, *nodes);
-        self.ledger.set_remains(id, tally.exited * job.birth_bytes);
+        self.ledger.set_remains(id, tally.exited * job.bare_bytes());
         if history.recoveries != tally.recoveries {
             let setback = self.set_back(id);
             self.change_history(id, |history| {

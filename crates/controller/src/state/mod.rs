@@ -19,6 +19,7 @@ mod garbage;
 mod gauges;
 mod health;
 mod held_successes;
+mod held_up;
 mod job_views;
 mod jobs;
 mod lags;

@@ -103,7 +103,7 @@ impl State {
 
     /// Says so if lost threads of the job need more memory than any node has free.
     pub(super) fn awaited_room(&self, job: JobId) -> Option<String> {
-        let is_lost = |key| self.directory.entry(key).is_some_and(|entry| entry.restoring);
+        let is_lost = |key| self.directory.entry(key).is_some_and(|it| it.restoring || it.exited);
         let sizes = self.directory.unhoused(job).filter(|&(key, _)| is_lost(key));
         let (threads, largest) = sizes.fold((0, 0), |(n, most), (_, it)| (n + 1, it.max(most)));
         let nodes = self.nodes.values().filter(|node| threads > 0 && node.is_usable());

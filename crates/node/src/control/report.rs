@@ -101,6 +101,7 @@ impl Session {
                 .is_some_and(|it| it.mail_room.is_refused()),
             mail_room_bytes: hosted.worker.as_ref().map_or(0, |it| it.mail_room.charged_bytes),
             stall: self.stall_of(hosted),
+            remains: self.largest_remains(hosted),
             ..JobLoad::default()
         };
         let (mut warm, mut exposed) = (BTreeMap::new(), 0);
@@ -109,6 +110,8 @@ impl Session {
         for key in hosted.threads.iter().map(|&thread| ThreadKey { job, thread }) {
             let thread = &self.threads[&key];
             exposed += u64::from(thread.is_exposed());
+            load.is_loading |= thread.custody.phase() == Phase::Starting
+                && (hosted.files.is_none() || !thread.is_living());
             if !thread.is_living() {
                 continue;
             }
@@ -125,6 +128,7 @@ impl Session {
             load.unsaved_for = load.unsaved_for.max(thread.copy.saving.age().unwrap_or_default());
             load.unsaved_threads += u64::from(thread.copy.saving.is_stuck);
             load.lacks_disk |= thread.copy.saving.lacks_room();
+            load.file_waits += u64::from(thread.copy.wishes.chunks.is_held_up());
             load.memory_bytes += thread.copy.charge_bytes;
             self.count_suspension(key, thread, &mut load);
             load.largest_thread_bytes = load.largest_thread_bytes.max(thread.copy.charge_bytes);
@@ -198,6 +202,7 @@ impl Session {
             can_never_fit,
             outgrown,
             to_give_back,
+            to_unload,
             retreat,
         } = advice;
         let Some(hosted) = self.jobs.get_mut(&job) else { return };
@@ -212,6 +217,7 @@ impl Session {
         self.suspend_if_shut_out(job, is_shut_out, has_unplaced_thread);
         outgrown.into_iter().for_each(|thread| self.suspend_outgrown(ThreadKey { job, thread }));
         to_give_back.into_iter().for_each(|thread| self.give_back_rank(ThreadKey { job, thread }));
+        to_unload.into_iter().for_each(|it| self.unload_remains(job, it));
         if is_stalled {
             self.on_job_stalled(job);
         }

@@ -166,19 +166,23 @@ impl Session {
         self.begin_loading(key);
         self.count_landed_mail(key);
         self.end_reservation_of_mappings(key);
+        let least_bytes = if charge_bytes > 0 { self.hosted(key.job).job.birth_bytes } else { 0 };
         let thread = self.thread(key);
         thread.copy.started = true;
+        (thread.copy.budget_bytes, thread.copy.started_at) =
+            (charge_bytes, Some(std::time::Instant::now()));
         if thread.copy.arrival.is_some() {
             self.mail_debts.note_landing(key.job);
             return self.on_running(key);
         }
+        thread.copy.wishes.had_exited = thread.entry().exited;
         // A child is recorded only once the log that names it is safe, so that log has been lost.
         // The same goes for what threads that have retired were told.
         if children < thread.entry().spawned || !watermark.covers(thread.entry().watermark) {
             thread.copy.wishes.broken = Some(lost_state(key.thread));
         }
         // Room was found before it started, for all that an honest worker can claim.
-        let charge_bytes = charge_bytes.min(thread.copy.charge_bytes);
+        let charge_bytes = charge_bytes.max(least_bytes).min(thread.copy.charge_bytes);
         // Children that its log names are born whatever the quota says by now.
         let tickets = children.saturating_sub(thread.entry().spawned);
         let tickets = self.believed_tickets(key, tickets.min(BACKLOG_CHILDREN as u64));

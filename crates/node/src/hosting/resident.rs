@@ -42,6 +42,10 @@ pub struct LocalCopy {
     pub extents: Vec<Extent>,
     /// Its part of the node's memory, `birth_bytes` included.
     pub charge_bytes: u64,
+    /// What its worker lets it use. That is less than its charge until it has used its reserve.
+    pub budget_bytes: u64,
+    /// When it started here.
+    pub started_at: Option<Instant>,
     pub peak: Peak,
     /// Set while it has a replay ahead that changes its charge.
     pub replay: Option<crate::replicas::restore::Replay>,
@@ -92,6 +96,8 @@ impl LocalCopy {
             child_numbers: (0..0, 0),
             extents: Vec::new(),
             charge_bytes: 0,
+            budget_bytes: 0,
+            started_at: None,
             peak: Peak::default(),
             replay: None,
             tracker: Arc::default(),

@@ -44,6 +44,8 @@ pub struct Wishes {
     /// The worker has been told to let the parent know, since it last spoke of the exit.
     pub exit_told: bool,
     pub drained: bool,
+    /// It had exited before it started here.
+    pub had_exited: bool,
     /// What it knew to be saved of its peers when it was drained.
     pub watermarks: Vec<(ThreadId, Watermark)>,
     /// The log that its own watermark must cover, and what has been sent of that.
@@ -167,7 +169,9 @@ impl Session {
 
     fn record_restored(&mut self, key: ThreadKey) {
         let thread = self.thread(key);
-        if thread.entry().restoring && thread.copy.started && !thread.copy.wishes.restored_sent {
+        // One that had exited is not marked as restoring, but the directory may know it as having found no room.
+        let was_lost = thread.entry().restoring || thread.copy.wishes.had_exited;
+        if was_lost && thread.copy.started && !thread.copy.wishes.restored_sent {
             thread.copy.wishes.restored_sent = true;
             self.petition_now(key, Op::Restored);
         }

@@ -11,6 +11,8 @@
 //! A sender that gets ahead of a receiver which only polls has a mere *wish* for room. It could have waited, so that
 //! is met only while seven times as much stays free, however long it waits.
 //!
+//! A room that cannot wait, and is not soon granted more, *borrows* what its job's threads here have reserved and not used.
+//!
 //! While a request of its tenant waits for that memory, a room is *pressed*: it shrinks as its mail is let go. So
 //! an allocation is refused only on account of mail that is unreceived, and has been given time to be received.
 
@@ -50,6 +52,8 @@ const SLIGHT_DIVISOR: u64 = 16;
 pub struct Room {
     /// Beyond `FREE_BYTES`.
     pub charged_bytes: u64,
+    /// Beyond that too. Its job's threads are charged for it.
+    borrowed_bytes: u64,
     /// The worker's latest request, and when it came. It repeats one that is not met.
     want: Option<(MailWant, Instant)>,
     /// That request is only a wish.
@@ -136,6 +140,10 @@ impl Room {
         self.lacking_bytes() > 0 && (is_still || is_starved)
     }
 
+    fn is_held_up(&self) -> bool {
+        self.is_stuck() || self.message_bytes() > self.bytes()
+    }
+
     /// The length of the message that was last held up.
     fn message_bytes(&self) -> u64 {
         self.want.map_or(0, |(want, _)| want.message_bytes)
@@ -155,7 +163,7 @@ impl Room {
         let is_late = self.pressed.is_some_and(|(first, last)| last > first + UNRECEIVED_PATIENCE)
             && !self.has_newly_unreceived(unreceived_bytes);
         if is_late || self.message_bytes() > self.bytes() {
-            self.bytes().saturating_sub(self.least_bytes(unreceived_bytes))
+            self.bytes().saturating_sub(self.least_bytes(unreceived_bytes)).min(self.charged_bytes)
         } else {
             self.charged_bytes
         }
@@ -177,7 +185,7 @@ impl Room {
     }
 
     pub fn bytes(&self) -> u64 {
-        FREE_BYTES + self.charged_bytes
+        FREE_BYTES + self.charged_bytes + self.borrowed_bytes
     }
 
     /// What the worker cannot do without, if that has been refused.
@@ -240,8 +248,7 @@ impl Session {
 
     /// What the job's mail cannot do without, for want of either this node's memory or the cluster's.
     pub fn mail_shortage_bytes(&self, job: JobId) -> u64 {
-        let is_held_up = |room: &&Room| room.is_stuck() || room.message_bytes() > room.bytes();
-        let room = self.worker(job).map(|worker| &worker.mail_room).filter(is_held_up);
+        let room = self.worker(job).map(|worker| &worker.mail_room).filter(|it| it.is_held_up());
         room.map_or(0, Room::lacking_bytes).saturating_sub(self.mail_beyond_room_bytes(job))
     }
 
@@ -257,6 +264,7 @@ impl Session {
         }
         room.is_wish = false;
         self.seek_mail_room(job, now);
+        self.borrow_from_reserve(job, now);
         self.urge_if_short(job, now);
         self.fail_if_hopeless(job, want.message_bytes, now);
     }
@@ -268,6 +276,28 @@ impl Session {
         let now = Instant::now();
         (room.want, room.is_wish, room.still_since) = (Some((want, now)), true, Some(now));
         self.seek_mail_room(job, now);
+    }
+
+    fn borrow_from_reserve(&mut self, job: JobId, now: Instant) {
+        let has_waited = |it: &mut Room| {
+            it.is_held_up() && it.still_since.is_some_and(|at| now > at + 2 * RETRY)
+        };
+        if !self.room(job).is_some_and(has_waited) || self.jobs[&job].job.reserved_bytes == 0 {
+            return;
+        }
+        let copies = self.keys_of(job).into_iter().map(|key| &self.threads[&key].copy);
+        let reserve_bytes = self.jobs[&job].job.birth_bytes;
+        let unused = copies
+            .filter(|it| it.started)
+            .map(|it| it.charge_bytes.min(reserve_bytes).saturating_sub(it.budget_bytes));
+        let unused_bytes: u64 = unused.sum();
+        let worker = self.hosted(job).worker.as_mut().expect("it has a room");
+        let room = &mut worker.mail_room;
+        let bytes = room.lacking_bytes().min(unused_bytes.saturating_sub(room.borrowed_bytes));
+        if bytes > 0 {
+            room.borrowed_bytes += bytes;
+            worker.process.set_mail_room(room.bytes());
+        }
     }
 
     fn seek_mail_room(&mut self, job: JobId, now: Instant) {
@@ -452,8 +482,12 @@ impl Session {
     }
 
     pub fn shrink_mail_room(&mut self, job: JobId, bytes: u64) {
-        let Some(room) = self.room(job).filter(|room| room.charged_bytes > 0) else { return };
-        let freed = room.bytes().saturating_sub(bytes.max(FREE_BYTES));
+        let Some(room) = self.room(job).filter(|room| room.bytes() > FREE_BYTES) else { return };
+        let mut freed = room.bytes().saturating_sub(bytes.max(FREE_BYTES));
+        let repaid = freed.min(room.borrowed_bytes);
+        (room.borrowed_bytes, freed) = (room.borrowed_bytes - repaid, freed - repaid);
+        let worker = self.worker(job).expect("it has a room");
+        worker.process.set_mail_room(worker.mail_room.bytes());
         self.set_mail_charge(job, |charged| charged - freed);
         self.quota.charged_bytes -= freed;
         let tenant = self.hosted(job).job.tenant;

@@ -6,7 +6,7 @@
 //! | threads | [`quota`], [`peaks`] |
 //! | messages | [`mail_room`], [`mail_debt`], [`saved_mail`], [`unread`], [`stalls`] |
 //! | the node's own | [`overhead`], [`log_room`], [`file_caches`], [`kept_programs`] |
-//! | when it runs short | [`shortage`], [`mappings`], [`suspension`], [`shut_out`] |
+//! | when it runs short | [`shortage`], [`mappings`], [`suspension`], [`remains`], [`shut_out`] |
 //! | workers that take more | [`warden`] |
 //! | the timer for all of them | [`upkeep`] |
 
@@ -19,6 +19,7 @@ pub mod mappings;
 pub mod overhead;
 pub mod peaks;
 pub mod quota;
+pub mod remains;
 pub mod reservations;
 pub mod saved_mail;
 pub mod shortage;

@@ -36,10 +36,19 @@ impl Resident {
 }
 
 impl Session {
+    /// A thread keeps its reserve for as long as it may run, and a rollback may revive a coupled rank.
+    pub fn least_charge(&self, key: ThreadKey, has_exited: bool) -> u64 {
+        let (job, entry) = (&self.jobs[&key.job].job, self.threads[&key].entry.as_ref());
+        let is_over = has_exited && entry.is_some_and(|it| it.committed().is_none());
+        if is_over { job.bare_bytes() } else { job.birth_bytes }
+    }
+
+    /// To 0, if the thread has exited.
     pub fn shrink_charge(&mut self, key: ThreadKey, charge_bytes: u64) {
-        let birth_bytes = self.hosted(key.job).job.birth_bytes;
+        let least_bytes = self.least_charge(key, charge_bytes == 0);
         let copy = &mut self.thread(key).copy;
-        let (old, new) = (copy.charge_bytes, charge_bytes.max(birth_bytes));
+        copy.budget_bytes = charge_bytes;
+        let (old, new) = (copy.charge_bytes, charge_bytes.max(least_bytes));
         if new < old {
             copy.peak.note(old);
             self.peaks.raised.insert(key);

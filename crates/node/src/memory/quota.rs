@@ -301,6 +301,9 @@ impl Session {
         } else if self.has_room(key, more_bytes) {
             let charge_bytes = self.thread(key).copy.charge_bytes + more_bytes;
             self.set_charge(key, charge_bytes);
+            if let Need::Memory { charge_bytes, .. } = need {
+                self.thread(key).copy.budget_bytes = charge_bytes;
+            }
             Command::Memory(Ok(()))
         } else if more_bytes > self.free_bytes() && self.hosted(key.job).can_never_fit {
             let (name, free) = (&self.node.spec.name, Size(self.free_bytes()));

@@ -44,6 +44,8 @@ pub struct Requests {
     loading: BTreeSet<ChunkId>,
     /// Where the last chunk was read from.
     last_read: Option<Box<Copies>>,
+    /// When it last began to wait, or had an answer.
+    served_at: Option<Instant>,
 }
 
 enum Loaded {
@@ -53,7 +55,18 @@ enum Loaded {
 }
 
 impl Requests {
+    pub fn is_held_up(&self) -> bool {
+        !self.is_idle() && self.served_at.is_some_and(|at| at.elapsed() > LONGEST_RETRY)
+    }
+
+    fn is_idle(&self) -> bool {
+        self.stores.is_empty() && self.loads.is_empty()
+    }
+
     pub fn take(&mut self, event: ChunkEvent) {
+        if self.is_idle() {
+            self.served_at = Some(Instant::now());
+        }
         match event {
             ChunkEvent::Store { new, wanted, unstored_bytes } => {
                 self.unstored_bytes = unstored_bytes;
@@ -195,6 +208,7 @@ impl Session {
             }
         };
         stores.retain(|store| answers.iter().all(|(ticket, _)| *ticket != store.ticket));
+        self.requests(key).served_at = Some(Instant::now());
         self.command(key, Command::Chunks(ChunkCommand::Stored { answers, horizon }));
     }
 
@@ -259,7 +273,8 @@ impl Session {
             Loaded::TryAgain => requests.last_read = None,
             _ if !requests.loads.remove(&id) => {}
             Loaded::From(copies, chunk) => {
-                requests.last_read = Some(copies.into());
+                (requests.last_read, requests.served_at) =
+                    (Some(copies.into()), Some(Instant::now()));
                 self.command(
                     key,
                     Command::Chunks(ChunkCommand::Loaded(id, Some(Bytes::from_owner(chunk)))),

@@ -265,6 +265,18 @@ impl<M> Cache<M> {
         self.frames.remove(frame).memory
     }
 
+    /// Whether [`Cache::shed`] would free more than any call takes again, once all is stored.
+    pub fn has_frames_to_shed(&self) -> bool {
+        self.frames.iter().filter(|it| !(it.is_dirty && self.is_refused)).count()
+            > Self::LEAST_FRAMES + 1
+    }
+
+    /// Gives up every frame that has no changes. The cache then creeps back, if there is memory to spare.
+    pub fn shed(&mut self) -> Vec<M> {
+        self.most_frames = Self::LEAST_FRAMES;
+        self.frames.extract_if(.., |it| !it.is_dirty).map(|it| it.memory).collect()
+    }
+
     /// Leaves the program some of the memory that the cache has taken.
     pub fn halve(&mut self) {
         self.most_frames = Self::LEAST_FRAMES.max(self.frames.len() / 2);

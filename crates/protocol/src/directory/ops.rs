@@ -58,7 +58,7 @@ impl Directory {
                 entry.moves += 1;
                 entry.note_restored();
             }
-            Op::Restored if entry.restoring => {
+            Op::Restored if entry.restoring || self.sizes.contains_key(&key) => {
                 self.sizes.remove(&key);
                 entry.note_restored();
             }

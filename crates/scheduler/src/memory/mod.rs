@@ -91,9 +91,9 @@ impl MemoryShares {
 
 /// Finds memory for a request on a node. For `unhelped_s` no move has been making room for it.
 fn grow(room: &mut Room, claimant: &Claimant, at: usize, it: &Shortage, unhelped_s: f64) -> bool {
-    let claimant = &claimant.asking(room, it.bytes, it.thread.is_some(), unhelped_s);
     let size_bytes = it.bytes + it.thread.map_or(0, |(_, held_bytes)| held_bytes);
     let is_thread = it.thread.is_some() || it.has_quota && claimant.job.is_unhoused;
+    let claimant = &claimant.asking(room, it.bytes, is_thread, unhelped_s);
     let can_move = is_thread && room.roomiest(claimant, size_bytes).is_some();
     let is_left_to_moves = (can_move || unhelped_s < MOVES_FOUND_S) && room.can_spare(it.bytes);
     room.attempt(|room| {

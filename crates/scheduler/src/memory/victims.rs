@@ -94,17 +94,18 @@ impl<'a> Claimant<'a> {
 
     /// For a claim of so many bytes, for which no move has been under way for `unhelped_s`.
     ///
-    /// A job that is whole in memory begins to take turns with itself only for a thread's sake, and not while it
-    /// may just be short of a node.
+    /// A job that is whole in memory begins to take turns with itself only for a thread's sake, and it first
+    /// waits a whole turn for any node that is away.
     pub fn asking(&self, room: &Room, bytes: u64, is_for_thread: bool, unhelped_s: f64) -> Self {
         let level = (room.resident_bytes(self.job.tenant) + bytes) as f64 / self.job.weight;
         let each_node_bytes = self.job.suspended_bytes / self.snapshot.nodes.len().max(1) as u64;
         let ranks = if self.job.is_coupled { self.job.suspended.len().max(1) as u64 } else { 1 };
+        let awaits_a_node = self.snapshot.is_any_away && self.waited_s < HORIZON_S;
         Self {
             is_within_share: level <= self.fair_level && !self.clocks.is_sitting_out(self.id),
             may_relocate: unhelped_s >= RELOCATE_AFTER_S,
             may_displace_own_job: !self.job.is_suspending
-                && (self.job.suspended_bytes > 0 || is_for_thread && !self.snapshot.is_any_away),
+                && (self.job.suspended_bytes > 0 || is_for_thread && !awaits_a_node),
             swap_s: (bytes / ranks).max(each_node_bytes) as f64 / SWAPPED_BYTES_PER_S,
             ..*self
         }

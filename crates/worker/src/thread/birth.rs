@@ -33,11 +33,11 @@ impl Thread {
             let stack_pointer = start.write(&mut space, base, &mut process, (image, base), 0);
             (Registers::at_entry(base + image.entry, stack_pointer), Next::Resume)
         };
-        io.set_size(job.birth_bytes);
+        io.set_size(job.bare_bytes());
         let state = State {
             registers,
             next,
-            budget: Budget::new(job.birth_bytes),
+            budget: Budget::new(job.bare_bytes()),
             process,
             notices: Vec::new(),
             noticed: BTreeSet::new(),

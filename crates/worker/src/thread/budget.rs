@@ -55,6 +55,7 @@ impl Thread {
         let wanted = used_bytes.saturating_add(extra_bytes);
         let cap = self.program.job.spec.memory_cap_bytes.unwrap_or(LARGEST_MAPPING_BYTES);
         if extra_bytes > 0 && wanted > cap {
+            self.retry_without_cache()?;
             return self.refuse(
                 extra_bytes,
                 &format!("that would pass its memory cap of {}; raise --memory", Size(cap)),
@@ -65,13 +66,17 @@ impl Thread {
             let asked = if budget.asking_exactly {
                 wanted
             } else {
-                step_ahead(used_bytes, extra_bytes).min(cap)
+                let reserve = Some(self.program.job.birth_bytes).filter(|&it| wanted <= it);
+                step_ahead(used_bytes, extra_bytes).min(reserve.unwrap_or(cap))
             };
             let answer = ready(self.io.try_memory(asked, asked == wanted, fx))?;
             budget.asking_exactly = answer.is_err() && asked > wanted;
             match answer {
                 Ok(()) => self.set_charge(asked),
-                Err(reason) if asked == wanted => return self.refuse(extra_bytes, &reason),
+                Err(reason) if asked == wanted => {
+                    self.retry_without_cache()?;
+                    return self.refuse(extra_bytes, &reason);
+                }
                 Err(_) => {}
             }
         }
@@ -161,7 +166,7 @@ impl Thread {
         let used_bytes = self.space.used_bytes();
         let slack_bytes = self.state.budget.charge_bytes.saturating_sub(used_bytes);
         if slack_bytes > TOLERATED_SLACK_BYTES.max(used_bytes / 4) {
-            self.set_charge(step_ahead(used_bytes, 0).max(self.program.job.birth_bytes));
+            self.set_charge(step_ahead(used_bytes, 0).max(self.program.job.bare_bytes()));
             self.io.shrink(self.state.budget.charge_bytes, fx);
         }
     }

@@ -465,7 +465,13 @@ impl Thread {
     fn step(&mut self, fx: &mut Effects) -> Outcome<bool> {
         self.write_notices(fx)?;
         self.space.finish_arriving()?;
+        let was_shedding = self.system.additions.must_shed_cache;
         let outcome = self.try_next(fx);
+        if was_shedding != self.system.additions.must_shed_cache
+            && !matches!(outcome, Err(Stop::Broken(_)))
+        {
+            return Ok(false);
+        }
         // A replay may need more tries or fewer, so nothing that it repeats may happen between two.
         if !matches!(outcome, Err(Stop::Blocked | Stop::Missing(_)))
             && self.behaves_as(Behaviour::V3)
@@ -480,6 +486,9 @@ impl Thread {
     fn try_next(&mut self, fx: &mut Effects) -> Outcome<bool> {
         match self.state.next.clone() {
             _ if self.is_parked() => return Err(Stop::Blocked),
+            _ if self.system.additions.must_shed_cache && self.may_shed_cache() => {
+                self.shed_cache(fx)?
+            }
             Next::Resume => {
                 self.refresh_views(fx)?;
                 self.space.apply_guards()?;

@@ -75,6 +75,7 @@ impl Thief {
             task: None,
             machine_bytes: None,
             storage_bytes: None,
+            reserved_bytes: 0,
         };
         let flow = Flow { tenant, weight: 1.0, class: Class::Move };
         let (mut writer, reader) =

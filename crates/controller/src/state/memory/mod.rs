@@ -3,6 +3,7 @@
 //! Invariant: no plan is made from a report that does not show the last plan's orders, unless its node has
 //! fallen silent. Otherwise memory would be freed twice for one request, or be given out twice.
 
+mod remains;
 mod snapshot;
 mod waits;
 

@@ -251,8 +251,8 @@ impl Session {
     }
 
     fn reserve_for_restore(&mut self, key: ThreadKey, mut needed: Footprint) -> bool {
-        needed.charge_bytes = self.believed_charge(key.job, needed.charge_bytes);
-        needed.final_bytes = self.believed_charge(key.job, needed.final_bytes);
+        needed.charge_bytes = self.believed_charge(key, needed.charge_bytes);
+        needed.final_bytes = self.believed_charge(key, needed.final_bytes);
         self.set_replay(key, None);
         let copy = &mut self.thread(key).copy;
         copy.mail_leases.clear();

@@ -75,10 +75,10 @@ impl State {
 
 impl Session {
     /// A size from a checkpoint or a log is a worker's word, and no honest one is above the job's bounds.
-    pub(super) fn believed_charge(&self, job: JobId, bytes: u64) -> u64 {
-        let hosted = &self.jobs[&job];
+    pub(super) fn believed_charge(&self, key: ThreadKey, bytes: u64) -> u64 {
+        let hosted = &self.jobs[&key.job];
         let cap = hosted.job.spec.memory_cap_bytes.unwrap_or(u64::MAX).min(hosted.most_bytes);
-        bytes.min(cap).min(1 << 46).max(hosted.job.birth_bytes)
+        bytes.min(cap).min(1 << 46).max(self.least_charge(key, self.threads[&key].entry().exited))
     }
 
     /// The same goes for the children that a log names. They take quota that nobody has granted.
@@ -126,9 +126,9 @@ impl Session {
         let most_bytes = self.hosted(key.job).most_bytes.saturating_mul(OVERDRAFT_FACTOR);
         let left_bytes = most_bytes.saturating_sub(self.purse(key).used().bytes);
         let largest_bytes = self.roster.largest_memory_bytes().max(self.node.spec.memory_bytes);
-        let peak_bytes =
-            self.believed_charge(key.job, peak_bytes.min(left_bytes).min(largest_bytes));
-        let final_bytes = final_bytes.min(peak_bytes).min(self.node.spec.memory_bytes);
+        let peak_bytes = self.believed_charge(key, peak_bytes.min(left_bytes).min(largest_bytes));
+        let final_bytes =
+            self.believed_charge(key, final_bytes).min(peak_bytes).min(self.node.spec.memory_bytes);
         self.set_replay(key, Some(Replay { final_bytes }));
         let mut peak = Peak::default();
         peak.note(peak_bytes);
@@ -145,6 +145,7 @@ impl Session {
     /// Serves [`Need::Regain`].
     pub fn regain(&mut self, key: ThreadKey, charge_bytes: u64, waited: Duration) {
         let copy = &self.threads[&key].copy;
+        let budget_bytes = charge_bytes;
         let charge_bytes = charge_bytes.clamp(copy.charge_bytes, copy.quota_bytes());
         let state = &self.restores.replays;
         let backoff = state.backoffs.get(&key).filter(|_| state.growth.len() > 1);
@@ -156,6 +157,7 @@ impl Session {
             self.stir_at(key, Instant::now() + RETRY);
         } else if self.has_room_again(key, more_bytes) {
             self.thread(key).copy.wishes.need = None;
+            self.thread(key).copy.budget_bytes = budget_bytes;
             self.set_charge(key, charge_bytes);
             self.command(key, Command::Memory(Ok(())));
         }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::task::Poll;
-use tidewater_model::PAGE_BYTES;
+use tidewater_model::{Behaviour, PAGE_BYTES};
 use tidewater_protocol::chunks::{
     CHUNK_BYTES, Cache, ChunkId, Flush, LOST, MOST_LOADS, Needed, NoRoom, Place, Step, checksum,
 };
@@ -119,6 +119,34 @@ impl Thread {
             }
         }
         Ok(Ok(()))
+    }
+
+    /// Stops a call that is about to be refused memory, if the cache can give some up. It is then made again.
+    pub(in crate::thread) fn retry_without_cache(&mut self) -> Outcome<()> {
+        let has_frames =
+            self.system.chunks.as_ref().is_some_and(|it| it.cache.has_frames_to_shed());
+        if has_frames && self.behaves_as(Behaviour::V3) && self.may_shed_cache() {
+            self.system.additions.must_shed_cache = true;
+            return Err(Stop::Blocked);
+        }
+        Ok(())
+    }
+
+    /// That takes its log.
+    pub(in crate::thread) fn may_shed_cache(&self) -> bool {
+        !self.io.is_stopped() && !self.io.has_exited()
+    }
+
+    pub(in crate::thread) fn shed_cache(&mut self, fx: &mut Effects) -> Outcome<()> {
+        self.require_files()?;
+        while let Some(step) = self.chunks().cache.next_step_to_store(|_| true) {
+            match step {
+                Step::Flush(place) => self.flush(place, fx),
+                _ => _ = self.collect(fx)?,
+            }
+        }
+        self.system.additions.must_shed_cache = false;
+        Ok(self.chunks().cache.shed().into_iter().try_for_each(|it| self.space.free_block(it))?)
     }
 
     fn refuse_write(&mut self, why: NoRoom) -> Outcome<()> {

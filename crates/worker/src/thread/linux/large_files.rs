@@ -54,6 +54,18 @@ impl Thread {
         };
         self.has_chunks(file)
             || len > SMALL_FILE_BYTES && self.behaves_as(Behaviour::V2) && outgrows_memory()
+            || len > PAGE_BYTES.max(all[&file].capacity()) && self.has_too_many_blocks()
+    }
+
+    /// Whether the starts of very many files have come to take much of its memory.
+    fn has_too_many_blocks(&self) -> bool {
+        let for_large_bytes = self.memory_for_files().min(RESIDENT_BYTES);
+        let most_bytes =
+            for_large_bytes.max(self.memory_bytes().0 / 4) + LEAST_MEMORY_FOR_FILES_BYTES;
+        let blocks = self.state.process.tree.contents.values().map(|it| it.capacity());
+        self.behaves_as(Behaviour::V3)
+            && self.space.used_bytes() > most_bytes
+            && blocks.sum::<u64>() > most_bytes
     }
 
     /// Bounds the files' blocks, and then again the cache.

@@ -138,6 +138,8 @@ pub struct Additions {
     listed_bytes: u64,
     /// The fibres whose last turns ended in a loop that only another can end.
     spinners: BTreeSet<u32>,
+    /// The call in hand waits for the cache of chunks to give up its memory.
+    pub must_shed_cache: bool,
 }
 
 /// What the kernel would keep for a lone process. The rest of several [`processes`] share some of it.

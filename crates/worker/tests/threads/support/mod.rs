@@ -56,6 +56,7 @@ impl Plan {
             task: None,
             machine_bytes: None,
             storage_bytes: None,
+            reserved_bytes: 0,
         };
         Self {
             program,
