@@ -2,6 +2,7 @@
 //!
 //! They always want more than there is, so each is owed its weight's part of what they got between
 //! them. That is the capacity that was left, whatever faults and other work on the machine took.
+//! That would pass if all were starved alike, so in a campaign they must also get something between them.
 //!
 //! A campaign is judged in every sliding minute, with no time left out, as P4 is worded. Two more
 //! errors are worked out, and shown. A scenario's history is judged by these, with the same limit:
@@ -25,6 +26,8 @@ const CROWDED: f64 = 0.5;
 const LEASES_TO_RESTORE: f64 = 2.0;
 /// An election counts only within this many leases of a fault on a controller or on etcd, or of its end.
 const LEASES_TO_ELECT: f64 = 5.0;
+/// A third of what a campaign's spinners are due while all other tenants are busy. Faults may take the rest.
+const LEAST_CPUS: f64 = 0.1;
 pub const ALLOWED_ERROR: f64 = 0.10;
 
 type Weights<'a> = BTreeMap<&'a String, f64>;
@@ -92,6 +95,13 @@ pub fn check(history: &[Entry], lease_s: f64, verdict: &mut Verdict) {
     ];
     [verdict.error_with_all_time, verdict.fair_error, verdict.share_error] =
         worst.map(|it| it.map(|(error, _)| error));
+    let cpus = |window: &[Span]| used(window).values().sum::<f64>() / seconds(window);
+    let minutes = by_the_clock(&all).filter(|it| is_campaign && seconds(it) >= SHORTEST_S);
+    if let Some(cpus) = minutes.map(cpus).reduce(f64::min) {
+        verdict.judge(Promise::FairShare, "leanest windows", cpus >= LEAST_CPUS, || {
+            format!("for a minute the tenants that spin had {cpus:.2} CPUs between them")
+        });
+    }
     let binding = if is_campaign { &worst[..1] } else { &worst[1..] };
     for &(error, window) in binding.iter().flatten() {
         judge(&weights, error, window, verdict);

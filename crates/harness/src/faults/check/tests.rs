@@ -167,6 +167,25 @@ fn a_campaign_is_judged_while_threads_are_lost_and_may_repay_what_they_missed() 
 }
 
 #[test]
+fn a_campaign_whose_spinners_are_all_starved_alike_breaks_p4() {
+    let verdict = |cpus: f64| {
+        let spinner = |tenant: &str| {
+            submitted(tenant, Role::Spinner { tenant: tenant.into(), weight: 1.0 }, Some(tenant))
+        };
+        let seconds = (1..200).map(|second| {
+            let (at_s, mut event) = delivered(second, true);
+            let Event::Delivered { cpu_s, .. } = &mut event else { unreachable!() };
+            let each = if (70..130).contains(&second) { cpus } else { 0.3 };
+            *cpu_s = [("light".into(), each), ("heavy".into(), each)].into();
+            (at_s, event)
+        });
+        broken(["light", "heavy"].map(spinner).into_iter().chain(seconds))
+    };
+    assert_eq!(verdict(0.1), []);
+    assert_eq!([verdict(0.03), verdict(0.0)], [[FairShare], [FairShare]]);
+}
+
+#[test]
 fn a_starved_thread_is_judged_unless_its_own_node_was_struck() {
     let starved_beside_a_fault_on = |victim: &str| {
         let mut events = contenders();
