@@ -3,6 +3,7 @@
 //! A job's output is a row of segments, one for each leader that took some. Each frame holds a
 //! [`Record`]. An offset counts bytes across the whole row, so it survives a failover.
 
+mod listings;
 mod pieces;
 mod reader;
 mod voided;
@@ -11,6 +12,7 @@ mod writer;
 pub use pieces::{Piece, Pieces};
 pub use reader::{File, Files, Reader};
 
+use crate::clock;
 use crate::error::{Error, Result};
 use crate::leader::Leader;
 use crate::state::State;
@@ -24,9 +26,6 @@ use tidewater_protocol::wire::cell::Sender;
 use tidewater_protocol::wire::control::{Mark, OutputChunk};
 use tokio::sync::{OwnedMutexGuard, mpsc};
 use writer::Delivery;
-
-/// The listing of this many jobs' files is remembered, so that fetching each needs no scan.
-const LISTINGS_KEPT: usize = 16;
 
 /// Its version is the catalog's, through which alone it can be found.
 #[derive(Debug, Serialize, Deserialize)]
@@ -51,23 +50,14 @@ impl Record {
 #[derive(Default)]
 pub struct Outputs {
     writers: Mutex<BTreeMap<JobId, mpsc::Sender<Delivery>>>,
-    listings: Mutex<Vec<(JobId, Arc<tokio::sync::Mutex<Files>>)>>,
+    listings: Mutex<listings::Listings>,
 }
 
 impl Outputs {
-    /// Ends the other writers. A job must never have two at once, so keep all that are running.
+    /// Ends the other writers, and drops their idle listings. A job must never have two writers at once, so keep all that are running.
     pub fn retain(&self, keep: impl Fn(JobId) -> bool) {
         self.writers.lock().retain(|&job, _| keep(job));
-    }
-
-    /// The job's files, as far as they have been listed.
-    pub fn listing(&self, job: JobId) -> Arc<tokio::sync::Mutex<Files>> {
-        let mut listings = self.listings.lock();
-        let known = listings.extract_if(.., |(listed, _)| *listed == job).next();
-        let (_, files) = known.unwrap_or_default();
-        listings.truncate(LISTINGS_KEPT - 1);
-        listings.insert(0, (job, files.clone()));
-        files
+        self.listings.lock().drop_idle(clock::now(), keep);
     }
 }
 
@@ -126,8 +116,11 @@ impl Leader {
         &self,
         job: JobId,
     ) -> Result<(OwnedMutexGuard<Files>, Vec<Segment>)> {
+        let tenant = self.decide_at_once(|state| state.tenant_of_job(job));
+        let listing =
+            tenant.map(|tenant| self.outputs.listings.lock().get(tenant, job, clock::now()));
         // Locked first, so that the listing cannot get ahead of these segments.
-        let mut listing = self.outputs.listing(job).lock_owned().await;
+        let mut listing = listing.unwrap_or_default().lock_owned().await;
         let (segments, _) = self.decide(|state| state.output(job)).await?;
         listing.catch_up(self.store.clone(), segments.clone()).await?;
         Ok((listing, segments))

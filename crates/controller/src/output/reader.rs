@@ -27,6 +27,8 @@ pub struct Files {
     listed_to: u64,
     /// The parts of the output that could not be listed, because they are lost.
     losses: Vec<(Range<u64>, String)>,
+    /// About what this takes.
+    pub memory_bytes: usize,
     pub files: BTreeMap<(Author, String), File>,
     pub published: crate::stores::names::PublishedNames,
     /// Those of its files and folders that are not the usual ones.
@@ -193,6 +195,9 @@ impl Files {
         while let Some(records) = self.next_past_losses(&mut reader).await? {
             for (offset, record) in records {
                 let (author, chunk) = (record.author(), record.chunk);
+                if let name_bytes @ 1.. = chunk.stream.name_bytes() {
+                    self.memory_bytes += name_bytes + size_of::<((Author, String), File)>();
+                }
                 if let Stream::File(name) = chunk.stream {
                     let file = self.files.entry((author, name)).or_default();
                     file.bytes += chunk.bytes.len() as u64;

@@ -181,8 +181,7 @@ impl State {
         let saved = |id| self.accounts.usage.get(&id).map(|it| it.since(from)).unwrap_or_default();
         let visible = self.tenants.keys().filter(|&&id| scope.covers(id));
         let mut all = BTreeMap::from_iter(visible.map(|&id| (id, saved(id))));
-        let running =
-            self.directory.jobs().map(|(id, _)| id).chain(self.held_successes.iter().copied());
+        let running = self.directory.jobs().map(|(id, _)| id).chain(self.held_successes.jobs());
         for job in running.map(|id| &self.jobs[&id]) {
             let more = Usage { ended_jobs: 1, ..count(job.unsaved.usage) };
             all.entry(job.submission.job.tenant).and_modify(|sum| *sum += more);

@@ -48,6 +48,7 @@ impl State {
             self.job_keys.insert((tenant, submission.key.clone()), id);
         }
         self.jobs.insert(id, JobState::new(submission));
+        self.recount_footprint(id);
     }
 
     /// `Unavailable` means that the answer is not known yet. A job that has its quota, and lacks only room

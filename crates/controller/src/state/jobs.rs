@@ -10,7 +10,7 @@ use crate::records::{Account, History, Key, Submission};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::units::Size;
-use tidewater_model::{Amount, JobId, JobRef, ThreadId};
+use tidewater_model::{Amount, JobId, JobRef, TenantId, ThreadId};
 use tidewater_protocol::directory::{Outcome, Tally};
 use tidewater_protocol::ledger::Entries;
 use tokio::sync::watch;
@@ -140,6 +140,10 @@ impl State {
         self.jobs[&job].bell.subscribe()
     }
 
+    pub fn tenant_of_job(&self, job: JobId) -> Option<TenantId> {
+        Some(self.jobs.get(&job)?.submission.job.tenant)
+    }
+
     pub fn is_running(&self, job: JobId) -> bool {
         self.directory.tally(job).is_some()
     }
@@ -211,7 +215,7 @@ impl State {
     }
 
     pub(super) fn record_end(&mut self, id: JobId, outcome: Outcome) {
-        self.held_successes.remove(&id);
+        self.held_successes.remove(id);
         self.forget_stores(id);
         self.jobs[&id].ring();
         if self.jobs[&id].submission.job.task.is_some() {
@@ -246,8 +250,9 @@ impl State {
         let history = &mut self.jobs.get_mut(&id).expect("the job is on record").history;
         change(history);
         self.writes.put(Key::History(id), history);
-        let may_have_threads = history.end.is_none() && !self.held_successes.contains(&id);
+        let may_have_threads = history.end.is_none() && !self.held_successes.contains(id);
         self.batch.jobs.insert(id, may_have_threads.then_some(history.recoveries));
+        self.recount_footprint(id);
     }
 
     pub(super) fn job_mut(&mut self, id: JobId) -> &mut JobState {
@@ -268,6 +273,7 @@ impl State {
     pub(super) fn forget_job(&mut self, id: JobId) -> JobState {
         self.volumes.remove_job(id);
         let job = self.jobs.remove(&id).expect("the job is on record");
+        self.recount_footprint(id);
         self.job_keys.remove(&(job.submission.job.tenant, job.submission.key.clone()));
         let pages =
             job.tasks.iter().flat_map(|tasks| tasks.pages.keys()).map(|&page| Key::Tasks(id, page));

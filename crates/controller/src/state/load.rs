@@ -45,6 +45,9 @@ impl State {
             state.take_back(key, value, &mut entries).with_context(|| format!("in {key:?}"))?;
         }
         state.rejoin_tasks().context("a task has no array")?;
+        Vec::from_iter(state.jobs.keys().copied())
+            .into_iter()
+            .for_each(|id| state.recount_footprint(id));
         state.refill_queue();
         state.resume_sweeps();
         let has_threads = |history: &History| history.end.is_none() && !history.is_queued;
@@ -191,6 +194,7 @@ impl State {
             read_backs: Default::default(),
             stopping: Default::default(),
             held_successes: Default::default(),
+            footprints: Default::default(),
             disks: Default::default(),
             stores: Default::default(),
             listings: Default::default(),

@@ -189,6 +189,7 @@ impl State {
         tracing::warn!("{} is down, with {threads} threads: {why}", node.member.spec.name);
         (node.member.session, node.since, node.report) = (None, self.now, Report::default());
         self.save_member(seat.node);
+        self.review_successes_held_for(seat.node);
         self.expect_absent_nodes();
     }
 

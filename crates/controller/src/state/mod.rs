@@ -15,6 +15,7 @@ mod clocks;
 mod dependencies;
 mod disks;
 mod drains;
+mod footprints;
 mod garbage;
 mod gauges;
 mod health;
@@ -150,7 +151,8 @@ pub struct State {
     stalls: stalls::Stalls,
     setbacks: setbacks::Setbacks,
     /// Jobs that have succeeded, unless a node finds their files damaged.
-    held_successes: BTreeSet<JobId>,
+    held_successes: held_successes::HeldSuccesses,
+    footprints: footprints::Footprints,
     disks: disks::Disks,
     stores: stores::Stores,
     listings: listings::Listings,
@@ -251,6 +253,8 @@ impl State {
         self.fold_ended_tasks();
         self.release_dependents();
         self.save_volumes();
+        #[cfg(test)]
+        self.assert_footprints_are_current();
         for (tenant, bound) in self.ledger.take_changed_bounds() {
             self.writes.put(Key::LeaseBound(tenant), &bound);
         }

@@ -6,6 +6,7 @@
 //! long as the disks then hold no more than twice the limit. No job is refused for the sake of [deleted files](super::garbage).
 
 use super::State;
+use super::footprints::{Footprint, RECORD_BYTES};
 use crate::error::{Error, Result};
 use crate::store::{Item, Segment};
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,8 +22,6 @@ const MOST_RECORD_BYTES: u64 = 128 << 20;
 /// Once all tenants together have this much, each may still have a little. It is far below etcd's quota.
 const CROWDED_RECORD_BYTES: u64 = 1 << 30;
 const MOST_RECORD_BYTES_IF_CROWDED: u64 = 1 << 20;
-/// What a job or an upload takes of that, apart from a running job's description.
-const RECORD_BYTES: u64 = 512;
 
 impl State {
     /// The job's confirmed output, and whether the job has ended.
@@ -116,11 +115,13 @@ impl State {
         let Some(known) = self.jobs.get_mut(&job) else { return BTreeSet::new() };
         known.unconfirmed_bytes = written_bytes;
         let (tenant, mut refused) = (known.submission.job.tenant, BTreeSet::new());
+        self.recount_footprint(job);
         let least_first =
             BTreeSet::from_iter(added_bytes.into_iter().map(|(id, bytes)| (bytes, id)));
         for (bytes, writer) in least_first {
             let Err(why) = self.check_storage(tenant, bytes) else {
                 self.job_mut(job).unconfirmed_bytes += bytes;
+                self.recount_footprint(job);
                 continue;
             };
             refused.insert(writer);
@@ -133,17 +134,10 @@ impl State {
 
     /// A running job's program and inputs are among its tenant's uploads.
     pub(super) fn storage_bytes(&self, tenant: TenantId) -> u64 {
-        let theirs = self.jobs.values().filter(|job| job.submission.job.tenant == tenant);
-        let voided: u64 = theirs.clone().map(|job| job.history.voided_bytes).sum();
-        let excused = (voided + self.undelivered_bytes(tenant))
+        let Footprint { stored_bytes, voided_bytes, .. } = self.footprints.of(tenant);
+        let excused = (voided_bytes + self.undelivered_bytes(tenant))
             .min(self.storage_limit(tenant).unwrap_or(u64::MAX));
-        let in_volumes = theirs.clone().map(|job| self.volumes.bytes_of(job.submission.job.id));
-        let output = theirs.map(|job| {
-            let reserved = if job.history.end.is_none() { job.unconfirmed_bytes } else { 0 };
-            reserved + job.output_bytes()
-        });
-        let output = output.chain(in_volumes);
-        output.fold(self.uploads.bytes_of(tenant), u64::saturating_add).saturating_sub(excused)
+        stored_bytes.saturating_add(self.uploads.bytes_of(tenant)).saturating_sub(excused)
     }
 
     pub(super) fn storage_limit(&self, tenant: TenantId) -> Option<u64> {
@@ -179,8 +173,8 @@ impl State {
         if count == 0 {
             return Ok(());
         }
-        let limit = record_limit(self.record_bytes(|_| true));
-        let used = self.record_bytes(|owner| owner == tenant);
+        let limit = record_limit(self.tenants.keys().map(|&it| self.record_bytes(it)).sum());
+        let used = self.record_bytes(tenant);
         if used + count * RECORD_BYTES + description_bytes <= limit {
             return Ok(());
         }
@@ -192,22 +186,19 @@ impl State {
         )))
     }
 
-    fn record_bytes(&self, counts: impl Fn(TenantId) -> bool) -> u64 {
-        let jobs = self
-            .jobs
-            .values()
-            .filter(|job| counts(job.submission.job.tenant) && job.submission.job.task.is_none());
-        let tenants = self.tenants.keys().filter(|&&tenant| counts(tenant));
-        jobs.map(|job| RECORD_BYTES + job.description_bytes + job.task_record_bytes()).sum::<u64>()
-            + self.stores.record_bytes(&counts)
-            + RECORD_BYTES * tenants.map(|&tenant| self.uploads.count_of(tenant)).sum::<u64>()
-            + self.volume_record_bytes(&counts)
+    fn record_bytes(&self, tenant: TenantId) -> u64 {
+        let Footprint { job_record_bytes, volume_record_bytes, .. } = self.footprints.of(tenant);
+        job_record_bytes
+            + volume_record_bytes
+            + self.stores.record_bytes(tenant)
+            + RECORD_BYTES * self.uploads.count_of(tenant)
     }
 
     /// A running job's write is judged by volumes alone, so that nothing that is submitted can fail it.
     pub(super) fn check_volume_records(&self, tenant: TenantId) -> Result<()> {
-        let limit = record_limit(self.volume_record_bytes(|_| true));
-        if self.volume_record_bytes(|owner| owner == tenant) < limit {
+        let used_by = |tenant| self.footprints.of(tenant).volume_record_bytes;
+        let limit = record_limit(self.tenants.keys().copied().map(used_by).sum());
+        if used_by(tenant) < limit {
             return Ok(());
         }
         Err(Error::Refused(format!(
@@ -215,12 +206,6 @@ impl State {
             self.tenant_name(tenant),
             Size(limit)
         )))
-    }
-
-    fn volume_record_bytes(&self, counts: impl Fn(TenantId) -> bool) -> u64 {
-        let jobs = self.jobs.values().map(|it| &it.submission.job);
-        let jobs = jobs.filter(|job| counts(job.tenant) && job.task.is_none());
-        RECORD_BYTES * jobs.map(|job| self.volumes.count_of(job.id)).sum::<u64>()
     }
 }
 

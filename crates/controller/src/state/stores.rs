@@ -24,8 +24,8 @@ const CLOCK_SLACK_S: f64 = 5.0;
 #[derive(Default)]
 pub(super) struct Stores {
     pub jobs: BTreeMap<JobId, Arc<JobStores>>,
-    /// What each of those takes of the catalog.
-    sizes: BTreeMap<JobId, u64>,
+    /// What each tenant's take of the catalog.
+    sizes: BTreeMap<TenantId, u64>,
     pub publications: BTreeMap<JobId, Publication>,
     /// Each array's tasks, in the order in which they began to publish.
     pub publishers: BTreeMap<JobId, Vec<u32>>,
@@ -56,12 +56,19 @@ pub struct RivalUpload {
 
 impl Stores {
     pub fn inherit(&mut self, job: JobId, stores: JobStores) {
-        self.sizes.insert(job, stores.record_bytes());
+        self.remove(job);
+        *self.sizes.entry(stores.tenant).or_default() += stores.record_bytes();
         self.jobs.insert(job, stores.into());
     }
 
-    pub fn record_bytes(&self, counts: impl Fn(TenantId) -> bool) -> u64 {
-        self.jobs.iter().filter(|(_, it)| counts(it.tenant)).map(|(job, _)| self.sizes[job]).sum()
+    fn remove(&mut self, job: JobId) -> bool {
+        let Some(stores) = self.jobs.remove(&job) else { return false };
+        self.sizes.entry(stores.tenant).and_modify(|bytes| *bytes -= stores.record_bytes());
+        true
+    }
+
+    pub fn record_bytes(&self, tenant: TenantId) -> u64 {
+        self.sizes.get(&tenant).copied().unwrap_or(0)
     }
 
     fn abandon(&mut self, job: JobId) {
@@ -175,8 +182,7 @@ impl State {
         if self.stores.publications.remove(&job).is_some() {
             self.writes.delete(Key::Publication(job));
         }
-        self.stores.sizes.remove(&job);
-        if self.stores.jobs.remove(&job).is_some() {
+        if self.stores.remove(job) {
             self.writes.delete(Key::Stores(job));
         }
     }
@@ -290,6 +296,7 @@ impl State {
             _ if !self.uses_stores(job) => {}
             Ok(()) => {
                 self.change_publication(job, |it| Publication { is_complete: true, ..it });
+                self.held_successes.review(job);
                 self.release_successes();
             }
             Err(error) => {

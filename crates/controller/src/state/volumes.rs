@@ -18,6 +18,7 @@ use tidewater_protocol::wire::control::JobLoad;
 impl State {
     pub fn answer_of_volumes(&mut self, sender: &str, question: &VolumeQuestion) -> VolumeReply {
         let Ok(node) = self.node_id(sender) else { return VolumeReply::Later };
+        self.recount_volumes();
         match question {
             VolumeQuestion::Owner(key, epoch, op) if self.is_current(sender, *key, *epoch) => {
                 let JobRef { job, task } = self.jobs[&key.job].submission.job.reference();
@@ -207,6 +208,7 @@ impl State {
     }
 
     pub(super) fn save_volumes(&mut self) {
+        self.recount_volumes();
         for (VolumeId(id), volume) in self.volumes.take_changes() {
             match volume {
                 Some(volume) => self.writes.put(Key::Volume(id), volume),

@@ -19,6 +19,7 @@ pub struct Volumes {
     with_losses: BTreeSet<(JobId, Option<u32>, VolumeId)>,
     /// How many volumes each job has, and their bytes.
     by_job: BTreeMap<JobId, (u64, u64)>,
+    resized_jobs: BTreeSet<JobId>,
     /// The node that is making a copy of each.
     repairers: BTreeMap<VolumeId, NodeId>,
     changed: BTreeSet<VolumeId>,
@@ -102,6 +103,7 @@ impl Volumes {
         if volume.is_final && !volume.lost.is_empty() {
             self.with_losses.insert((volume.writer.job, volume.writer.task, id));
         }
+        self.resized_jobs.insert(volume.writer.job);
         self.all.insert(id, volume);
     }
 
@@ -157,6 +159,11 @@ impl Volumes {
 
     pub fn bytes_of(&self, job: JobId) -> u64 {
         self.by_job.get(&job).map_or(0, |(_, bytes)| *bytes)
+    }
+
+    /// Those for which [`Self::bytes_of`] or [`Self::count_of`] may have changed.
+    pub fn take_resized_jobs(&mut self) -> BTreeSet<JobId> {
+        std::mem::take(&mut self.resized_jobs)
     }
 
     pub fn count_of(&self, job: JobId) -> u64 {
@@ -302,6 +309,7 @@ impl Volumes {
         self.with_losses.remove(&(old.writer.job, old.writer.task, id));
         let (count, bytes) = self.by_job.entry(old.writer.job).or_default();
         (*count, *bytes) = (*count - 1, *bytes - old.bytes());
+        self.resized_jobs.insert(old.writer.job);
         for Holder { node, .. } in old.replicas.iter().copied() {
             self.by_replica.remove(&(node, id));
             if !stays
