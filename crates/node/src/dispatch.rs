@@ -8,7 +8,6 @@ use crate::session::Session;
 use crate::transfers::streams::Opening;
 use crate::transfers::{link, moves};
 use crate::volumes::{repair, replica};
-use bytes::Bytes;
 use std::io;
 use std::sync::Arc;
 use tidewater_model::NodeId;
@@ -166,7 +165,7 @@ fn on_request(node: &Arc<Node>, sender: Arc<str>, request: Request, responder: R
         })),
         Request::ReadChunk(tenant, name, id) => drop(tokio::spawn(async move {
             if let Ok(chunk) = replica::read(&holder, tenant, name, id).await {
-                responder.reply(&Reply::Chunk(chunk.map(Bytes::from_owner)))
+                responder.reply(&Reply::Chunk(chunk.map(|it| it.into_bytes())))
             }
         })),
         Request::Ping => responder.reply(&Reply::Pong),

@@ -210,6 +210,14 @@ impl Chunk {
         Ok(Self { slot, len: len as usize })
     }
 
+    /// For a queue, which counts only the length. So a short chunk does not keep its whole buffer.
+    pub fn into_bytes(self) -> bytes::Bytes {
+        match self.len as u64 >= CHUNK_BYTES / 2 {
+            true => bytes::Bytes::from_owner(self),
+            false => bytes::Bytes::copy_from_slice(&self),
+        }
+    }
+
     pub fn free_spare_buffers() {
         SPARE_BUFFERS.lock().clear();
     }

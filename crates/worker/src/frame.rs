@@ -13,6 +13,7 @@ pub struct Greeting {
     pub node_pid: u32,
     pub job: Job,
     pub program: JobFile,
+    /// A file that has many names comes with its checksums only the first time.
     pub inputs: Vec<JobFile>,
     pub remote_inputs: Vec<tidewater_model::objects::RemoteInput>,
     /// It is its worker's first process.

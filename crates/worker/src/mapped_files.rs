@@ -66,7 +66,9 @@ impl Mapped {
         }
         let (mut files, mut address) = (Vec::new(), INPUT_SPACE.start);
         let specs = specs.iter().map(Some).chain([None]);
+        let mut first_checksums = std::collections::BTreeMap::new();
         for (spec, JobFile { path, checksums }) in specs.zip(inputs.iter().chain([program])) {
+            let checksums = *first_checksums.entry(path).or_insert(checksums);
             let (file, len) = match spec {
                 Some(spec) if spec.name == remote_inputs::INPUT_NAME => (None, spec.bytes),
                 _ => open(path).map(|(file, len)| (Some(file), len))?,

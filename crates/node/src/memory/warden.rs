@@ -8,7 +8,8 @@
 //! memory and a quarter more. Past that, the worker with the most goes.
 //!
 //! Each worker is allowed far more for itself than it usually needs. A tenant has that allowance only
-//! once on a node, and nobody has it on a node that holds a quarter more than it declares.
+//! once on a node, and nobody has it on a node that holds a quarter more than it declares. Nor may a tenant
+//! keep more than a quota of it, while the node is short of memory.
 
 use crate::hosting::jobs::Hosted;
 use crate::session::Session;
@@ -24,6 +25,9 @@ const ROUND: Duration = Duration::from_millis(200);
 /// Touching memory takes CPU, so a worker that has used less than this need not be weighed again.
 const WEIGH_AFTER_CPU: Duration = Duration::from_millis(20);
 const PATROL: Duration = Duration::from_secs(5);
+
+/// For how many patrols in a row a worker may keep others short with memory that is past its tenant's quota.
+const MOST_HOARDING_PATROLS: u32 = 2;
 
 /// The worker's own code, buffers and tables, which are no excess.
 const WORKER_BYTES: u64 = 128 << 20;
@@ -57,6 +61,7 @@ pub struct Scales {
     excess_bytes: u64,
     /// The excess, and the part of its allowance that it holds without need.
     surplus_bytes: u64,
+    hoarding_patrols: u32,
     /// All that the process held, and how much of that was beyond its charges.
     pub footprint_bytes: u64,
     pub uncharged_bytes: u64,
@@ -164,6 +169,9 @@ impl Session {
         }
         self.count_overhead();
         self.lend_to_file_caches();
+        if patrol {
+            self.stop_hoarding();
+        }
         if self.culprit().is_some() {
             Vec::from_iter(self.jobs.keys().copied())
                 .into_iter()
@@ -174,6 +182,32 @@ impl Session {
                     &format!("took {} of memory unasked, and {why}", Size(bytes)),
                 );
             }
+        }
+    }
+
+    /// Kills at most one worker, since that may end the shortage.
+    fn stop_hoarding(&mut self) {
+        let (mut held_bytes, mut spare_bytes) = (BTreeMap::<_, u64>::new(), 0);
+        for hosted in self.jobs.values() {
+            let surplus_bytes = hosted.worker.as_ref().map_or(0, |it| it.scales.surplus_bytes);
+            *held_bytes.entry(hosted.job.tenant).or_default() += surplus_bytes;
+            spare_bytes += surplus_bytes;
+        }
+        let is_short = self.free_bytes() < spare_bytes.max(self.quota.wanted_bytes());
+        let hoarders = self.jobs.values_mut().filter_map(|hosted| {
+            let scales = &mut hosted.worker.as_mut()?.scales;
+            let hoards = is_short
+                && scales.surplus_bytes > 0
+                && held_bytes[&hosted.job.tenant] > hosted.most_bytes;
+            scales.hoarding_patrols = if hoards { scales.hoarding_patrols + 1 } else { 0 };
+            (scales.hoarding_patrols > MOST_HOARDING_PATROLS)
+                .then_some((scales.surplus_bytes, hosted.job.id))
+        });
+        if let Some((bytes, job)) = hoarders.max() {
+            self.kill_worker(
+                job,
+                &format!("took {} of memory unasked, and the node is full", Size(bytes)),
+            );
         }
     }
 

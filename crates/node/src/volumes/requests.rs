@@ -7,7 +7,6 @@ use super::Owner;
 use super::read::read_chunk;
 use super::write::{Appended, Appender, Batch};
 use crate::session::Session;
-use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::mem::take;
 use std::time::{Duration, Instant};
@@ -277,7 +276,7 @@ impl Session {
                     (Some(copies.into()), Some(Instant::now()));
                 self.command(
                     key,
-                    Command::Chunks(ChunkCommand::Loaded(id, Some(Bytes::from_owner(chunk)))),
+                    Command::Chunks(ChunkCommand::Loaded(id, Some(chunk.into_bytes()))),
                 );
             }
             // It may only have been read ahead, and have been released since.

@@ -87,6 +87,10 @@ impl Process {
         let pid =
             child.id().and_then(|id| Pid::from_raw(id as i32)).expect("it was not waited for");
         tokio::spawn(relay_complaints(setup.job.id, child.stderr.take().expect("it was piped")));
+        let mut paths = std::collections::BTreeSet::new();
+        for repeat in inputs.iter_mut().filter(|file| !paths.insert(file.path.clone())) {
+            repeat.checksums = Default::default();
+        }
         let greeting = Greeting {
             node_pid: std::process::id(),
             job: setup.job.clone(),

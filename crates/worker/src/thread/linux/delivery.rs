@@ -4,14 +4,13 @@
 //! therefore keeps its memory until it is told not to deliver, which means that the directory has recorded a delivery.
 
 use super::Modes;
-use super::tree::Node;
+use super::names::Names;
 use crate::thread::{Next, Thread};
-use std::collections::BTreeMap;
 use std::mem::swap;
 
 /// What a delivery uses up.
 pub(in crate::thread) struct Undelivered {
-    made: BTreeMap<String, Node>,
+    made: Names,
     handed_over_bytes: u64,
     modes: Modes,
     next: Next,

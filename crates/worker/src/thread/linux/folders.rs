@@ -280,7 +280,7 @@ impl Thread {
             (Node::Folder(_), true) if !self.list(&path).is_empty() => fail(libc::ENOTEMPTY),
             (Node::Folder(_), true) | (_, false) if is_own => {
                 self.stop_hiding_from_listings(&path);
-                self.forget_name(&path, fx)
+                self.forget_name(&path, fx).inspect(|_| self.refund_names())
             }
             (Node::Written(_) | Node::Input(_) | Node::Link { .. } | Node::Object(_), true) => {
                 fail(libc::ENOTDIR)
@@ -331,6 +331,7 @@ impl Thread {
         if tree.longest_below(&from) + to.len() >= LONGEST_PATH_BYTES {
             return fail(libc::ENAMETOOLONG);
         }
+        self.charge_rename(&from, &to, fx)?;
         self.stop_hiding_from_listings(&from);
         if self.find(&to).is_err() {
             self.hide_from_listings(&to);
@@ -442,7 +443,9 @@ impl Thread {
                 });
                 fail(libc::EROFS)
             }
-            Node::Folder(_) if self.state.process.tree.made.len() < MOST_NAMES => Ok(()),
+            Node::Folder(_) if self.state.process.tree.made.len() < MOST_NAMES => {
+                self.charge_names(fx)
+            }
             Node::Folder(_) => {
                 self.unsupported(&format!("making over {MOST_NAMES} files"), libc::ENOSPC)
             }

@@ -36,6 +36,7 @@ mod machine;
 mod mapped_stores;
 mod mappings;
 mod modes;
+mod names;
 mod objects;
 mod pipes;
 mod polling;
@@ -107,6 +108,8 @@ pub struct System {
 /// What the kernel would keep beyond that which 8d25f939 stored. It is empty before [`Behaviour::V3`].
 #[derive(Default, Serialize, Deserialize)]
 pub struct Additions {
+    /// What its [names] have been charged.
+    names_bytes: u64,
     held_files: held_files::HeldFiles,
     listings: listings::Listings,
     inodes: attributes::Inodes,

@@ -61,7 +61,7 @@ pub enum Node {
 pub struct Tree {
     pub current_folder: String,
     /// The files and folders that the thread has made, by absolute path.
-    pub made: BTreeMap<String, Node>,
+    pub made: super::names::Names,
     /// The inputs that it has replaced, by absolute path. They never come back.
     hidden: BTreeSet<String>,
     pub contents: BTreeMap<u64, Contents>,
@@ -259,9 +259,7 @@ impl Tree {
 
     /// Renames something that the thread has made, and all that is inside it.
     pub fn rename(&mut self, from: &str, to: &str) {
-        let mut moving = Vec::from_iter(self.made.extract_if(inside(from), |_, _| true));
-        moving.extend(self.made.remove_entry(from));
-        for (old, node) in moving {
+        for (old, node) in self.made.remove_with_contents(from) {
             let path = renamed(&old, from, to).expect("it lies in what is renamed");
             let node = node.renamed(from, to);
             self.made.insert(path, node);
