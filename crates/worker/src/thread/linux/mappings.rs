@@ -400,7 +400,11 @@ impl Thread {
         }
     }
 
-    pub(super) fn msync(&self, address: u64, len: u64, flags: i32) -> Outcome {
+    pub(super) fn msync(&mut self, address: u64, len: u64, flags: i32) -> Outcome {
+        let range = address..address.saturating_add(len);
+        if let Some(mapping) = self.shared_mapping(&range) {
+            self.presume_stores(mapping.file, &range);
+        }
         match flags & !libc::MS_INVALIDATE {
             0 | libc::MS_SYNC | libc::MS_ASYNC => {
                 page_range(address, 0).and(self.check_mapped(address, len))
