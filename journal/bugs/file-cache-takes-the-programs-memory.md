@@ -8,6 +8,6 @@
 
 **Fix.** Before a thread is refused memory, it stores what its cache has changed, frees every frame, and makes the call again. That follows from the logged refusal, so a replay does the same. Another thread's cache does not yet give way.
 
-**Test.** `tests/cases/files/file-cache-takes-the-programs-memory.py`.
+**Test.** `tests/cases/files/file-cache-takes-the-programs-memory.py`, `tests/cases/files/changed-cache-makes-way-in-a-replay.py`.
 
 **Cost.** A refused allocation empties the cache.

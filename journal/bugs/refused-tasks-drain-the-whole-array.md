@@ -8,6 +8,6 @@
 
 **Fix.** Both come from the ledger. Running tasks and requests that wait also teach the queue a size. A job from the queue waits for quota that other jobs hold, so even the first tasks are not refused. If jobs would wait for one another, the one that holds most is refused.
 
-**Test.** `tests/cases/queue/refused-tasks-drain-the-whole-array.py`, `tests/cases/queue/tasks-of-known-size-overrun-the-quota.py`.
+**Test.** `tests/cases/queue/refused-tasks-drain-the-whole-array.py`, `tests/cases/queue/tasks-of-known-size-overrun-the-quota.py`, `tests/cases/queue/queued-jobs-refuse-one-another-quota.py`, and the simulator's `memory/queue.rs`.
 
 **Cost.** A queued job that probes for its quota waits for its tenant's other jobs before it is refused.

@@ -45,8 +45,9 @@ struct Thread {
     heard_steps: u64,
     /// Ticks of work that it has yet to do before its next step.
     work: u32,
-    /// `None` while it is suspended.
+    /// `None` while it is suspended or unborn.
     node: Option<usize>,
+    is_unborn: bool,
     is_ordered: bool,
     order: u64,
     is_asking: bool,
@@ -81,6 +82,7 @@ impl Cluster {
                 heard_steps: 0,
                 work: rng.random_range(0..40),
                 node: Some((first_node + rank as usize) % NODES),
+                is_unborn: false,
                 is_ordered: false,
                 order: 0,
                 is_asking: false,
@@ -88,6 +90,15 @@ impl Cluster {
         }
         let (now, purses, ledger, shares, saved_bounds, suspensions) = Default::default();
         Self { seed, rng, now, tenants, threads, purses, ledger, shares, saved_bounds, suspensions }
+    }
+
+    /// Every other job reserves its first steps, and starts only when all its ranks have room.
+    pub fn with_reserves(mut self) -> Self {
+        for it in self.threads.iter_mut().filter(|it| it.job.0 % 2 == 1) {
+            (it.node, it.is_unborn, it.steps, it.work) =
+                (None, true, 1 + it.job.0 % STEPS, it.work + 1);
+        }
+        self
     }
 
     /// Returns how many threads were suspended, and how often the leader changed.
@@ -266,6 +277,25 @@ impl Cluster {
             }
         }
         self.ledger.set_earmarks(plan.earmarks);
+        for (&job, it) in snapshot.jobs.iter().filter(|it| it.1.unborn_threads > 0) {
+            if self.rng.random_bool(0.1) && it.unborn_bytes <= self.ledger.soon_free_bytes_for(job)
+            {
+                self.place_ranks(job, it.unborn_threads, it.unborn_bytes / it.unborn_threads);
+            }
+        }
+    }
+
+    fn place_ranks(&mut self, job: JobId, ranks: u64, each_bytes: u64) {
+        let places =
+            |node| std::iter::repeat_n(node, self.free_bytes(node) as usize / each_bytes as usize);
+        let places = Vec::from_iter((0..NODES).flat_map(places));
+        if places.len() as u64 >= ranks {
+            let first = self.threads.iter().position(|it| it.job == job).unwrap();
+            for (index, node) in (first..first + ranks as usize).zip(places) {
+                self.threads[index].is_unborn = false;
+                self.relocate(index, Some(node));
+            }
+        }
     }
 
     fn snapshot(&self) -> Snapshot {
@@ -296,6 +326,10 @@ impl Cluster {
             (job.is_coupled, job.may_suspend) = (it.is_coupled, true);
             job.is_suspending |= it.is_ordered;
             match it.node {
+                None if it.is_unborn => {
+                    job.unborn_threads += 1;
+                    job.unborn_bytes += it.bytes();
+                }
                 None => {
                     job.suspended.push(SuspendedThread {
                         id: it.id,

@@ -3,6 +3,7 @@
 //! No quota and no node may be passed, no request that can come to fit may be refused, and every job must end.
 
 mod cluster;
+mod queue;
 
 use cluster::Cluster;
 use rayon::prelude::*;
@@ -17,4 +18,15 @@ fn every_job_ends_and_no_limit_is_passed_while_memory_is_short_and_leaders_chang
         suspensions > SEEDS && takeovers > SEEDS / 4,
         "{suspensions} and {takeovers} are too few"
     );
+}
+
+#[test]
+fn every_job_ends_if_some_must_have_room_on_the_nodes_before_they_start() {
+    (0..SEEDS).into_par_iter().for_each(|seed| _ = Cluster::new(seed).with_reserves().run());
+}
+
+#[test]
+fn every_queued_job_that_fits_its_quota_alone_ends_through_crashes_and_no_other_does() {
+    let waits: u64 = (0..SEEDS).into_par_iter().map(queue::run).sum();
+    assert!(waits > SEEDS, "{waits} are too few");
 }

@@ -32,7 +32,7 @@ pub struct Tasks {
     /// The most that this leader has seen a task hold, or ask for within the quota.
     pub largest_bytes: u64,
     /// A moving average of the CPU time of those that have ended.
-    recent_cpu: Option<Duration>,
+    pub recent_cpu: Option<Duration>,
     /// No task before this position is queued.
     next: u64,
     succeeded: u64,

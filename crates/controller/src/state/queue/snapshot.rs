@@ -12,7 +12,7 @@ use tidewater_scheduler::queue::{Short, Sizes, Snapshot, Tenant, Wait, Waiter};
 const DEPTH: usize = 100;
 /// Until a task has run for this long, no report says what it wants.
 const REPORTED_AFTER: Duration = Duration::from_secs(1);
-/// What a short task counts for. Each placement surveys all running jobs, so more at once would be slower.
+/// What the shortest task counts for. Each placement surveys all running jobs, so more at once would be slower.
 const SHORT_TASK_CPUS: f64 = 1.0 / 8.0;
 /// What an idle one counts for. It bounds how many run at once.
 const LEAST_CPUS: f64 = 1.0 / 16.0;
@@ -141,9 +141,13 @@ fn expected_bytes(array: &JobState, tenant: &Tenant) -> u64 {
     }
 }
 
+/// Until it is reported, a task counts for the part of that time which recent ones would have spent computing.
 fn expected_cpus(array: &JobState) -> f64 {
-    let is_short = array.tasks.as_ref().is_some_and(|tasks| tasks.are_short());
-    array.submission.job.spec.ranks as f64 * if is_short { SHORT_TASK_CPUS } else { 1.0 }
+    let ranks = array.submission.job.spec.ranks as f64;
+    let recent = array.tasks.as_ref().and_then(|tasks| tasks.recent_cpu);
+    recent.map_or(ranks, |cpu| {
+        cpu.div_duration_f64(REPORTED_AFTER).clamp(ranks * SHORT_TASK_CPUS, ranks)
+    })
 }
 
 fn wanted_cpus(array: &JobState, task: &JobState, load: Load) -> f64 {
