@@ -133,6 +133,9 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     }
     let in_dir = || format!("cannot use the folder {}", args.dir.display());
     let chains = await_room(|| Chains::open(args.dir.join("chains"))).await.with_context(in_dir)?;
+    if args.single_machine {
+        chains.treat_as_only_copy();
+    }
     let blobs = await_room(|| Blobs::open(args.dir.join("blobs"))).await.with_context(in_dir)?;
     let volumes =
         await_room(|| VolumeStore::open(args.dir.join("volumes"))).await.with_context(in_dir)?;

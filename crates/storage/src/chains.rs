@@ -47,6 +47,11 @@ impl Chains {
         self.store().ledger.disk_id()
     }
 
+    /// Each batch of the journal is then written twice, so that rot cannot pass for a torn write.
+    pub fn treat_as_only_copy(&self) {
+        self.store().ledger.lock().is_only_copy = true;
+    }
+
     pub fn journal_span(&self) -> JournalSpan {
         self.store().ledger.span()
     }

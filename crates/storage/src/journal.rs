@@ -1,12 +1,12 @@
 //! The journal's file. It is written to its full length before use, so appending a batch
 //! allocates nothing, and its sync has no metadata to write.
 //!
-//! Invariant: the last page never holds a batch, no page is written again once it is confirmed, and after
+//! Invariant: the last three pages get no batch, no confirmed batch is written again, and after
 //! a failed write or sync the file is not written at all.
 
 use crate::{
     PAGE, folder,
-    sectors::{self, Header, PAGE_SECTORS, SECTOR, Unreadable},
+    sectors::{self, Header, PAGE_SECTORS, SECTOR, TALLY_SECTORS, Unreadable},
 };
 use rustix::fs::{Advice, fadvise};
 use rustix::io::Errno;
@@ -30,6 +30,8 @@ pub struct Journal {
     header: Header,
     end: usize,
     capacity: usize,
+    /// Which of the two is written next.
+    next_tally: usize,
 }
 
 impl Journal {
@@ -42,7 +44,9 @@ impl Journal {
             file => file?,
         };
         let (bytes, read_error) = read_from_disk(&file)?;
-        let sectors::Contents { version, header, batches, end } = match sectors::decode(&bytes) {
+        let sectors::Contents { version, header, mut batches, mut end } = match sectors::decode(
+            &bytes,
+        ) {
             Ok(contents) => contents,
             Err(Unreadable::Damaged { sector }) => {
                 // That error may pass, so it is no reason to give the store up.
@@ -64,8 +68,15 @@ impl Journal {
         // One of an earlier version has no room, so the first change replaces it.
         let capacity =
             if version == sectors::VERSION { bytes.len() / PAGE * PAGE_SECTORS } else { end };
-        let journal = Self { file, header, end, capacity };
+        if let Some(batch) = header.find_spare(&bytes, end) {
+            file.write_all_at(&header.batch(end, &batch), (end * SECTOR) as u64)?;
+            file.sync_data()?;
+            end += sectors::count(batch.len());
+            batches.push(batch);
+        }
+        let mut journal = Self { file, header, end, capacity, next_tally: 0 };
         journal.clear_torn_batch(&bytes)?;
+        journal.renew_tallies()?;
         folder::sync(dir)?;
         Ok(Some((journal, batches)))
     }
@@ -87,8 +98,8 @@ impl Journal {
         Self::discard_draft(dir);
         let mut options = File::options();
         let file = options.write(true).create_new(true).mode(0o600).open(dir.join(DRAFT_NAME))?;
-        let capacity = end + room.next_multiple_of(PAGE_SECTORS) + PAGE_SECTORS;
-        let journal = Self { file, header, end, capacity };
+        let capacity = end + room.next_multiple_of(PAGE_SECTORS) + PAGE_SECTORS + TALLY_SECTORS;
+        let mut journal = Self { file, header, end, capacity, next_tally: 0 };
         journal.fill(&start).inspect_err(|_| Self::discard_draft(dir))?;
         Ok(journal)
     }
@@ -109,7 +120,7 @@ impl Journal {
 
     /// How many more sectors can be appended.
     pub fn room(&self) -> usize {
-        self.capacity.saturating_sub(self.end + PAGE_SECTORS)
+        self.capacity.saturating_sub(self.end + PAGE_SECTORS + TALLY_SECTORS)
     }
 
     /// Appends and syncs. Only a journal that has lost nothing is handed back.
@@ -122,13 +133,45 @@ impl Journal {
             self.write(self.end, &self.header.batch(self.end, batch))?;
             self.end += count;
             self.file.write_all_at(&self.header.mark(self.end), (self.end * SECTOR) as u64)?;
+            self.write_tally()?;
         }
         Ok(self)
     }
 
+    /// Puts a copy of the next batch past its mark, if there is room. The batch's own sync covers it.
+    pub fn write_spare(self, batch: &[u8]) -> io::Result<Self> {
+        let first = self.end + sectors::count(batch.len()) + PAGE_SECTORS;
+        let spare = self.header.spare(first, self.end, batch);
+        if !batch.is_empty() && first + spare.len() / SECTOR + TALLY_SECTORS <= self.capacity {
+            self.file.write_all_at(&spare, (first * SECTOR) as u64)?;
+        }
+        Ok(self)
+    }
+
+    /// An earlier release may have filled their pages.
+    fn has_tallies(&self) -> bool {
+        self.end + PAGE_SECTORS + TALLY_SECTORS <= self.capacity
+    }
+
+    fn write_tally(&mut self) -> io::Result<()> {
+        let first = self.capacity - TALLY_SECTORS + self.next_tally * PAGE_SECTORS;
+        self.next_tally ^= 1;
+        self.file.write_all_at(&self.header.tally(first, self.end), (first * SECTOR) as u64)
+    }
+
+    /// One at a time, so that a loss of power leaves the other.
+    fn renew_tallies(&mut self) -> io::Result<()> {
+        for _ in 0..if self.has_tallies() { 2 } else { 0 } {
+            self.write_tally()?;
+            self.file.sync_data()?;
+        }
+        Ok(())
+    }
+
     /// Leaves a mark and then blanks after the last batch, where the file now has `bytes`.
     fn clear_torn_batch(&self, bytes: &[u8]) -> io::Result<()> {
-        for first in (self.end..self.capacity).step_by(PAGE_SECTORS) {
+        let blanks_end = self.capacity - if self.has_tallies() { TALLY_SECTORS } else { 0 };
+        for first in (self.end..blanks_end).step_by(PAGE_SECTORS) {
             let page = match first == self.end {
                 true => self.header.mark(first),
                 false => self.header.blanks(first..first + PAGE_SECTORS),
@@ -140,8 +183,8 @@ impl Journal {
         self.file.sync_data()
     }
 
-    /// Writes the whole file: `start`, then blanks.
-    fn fill(&self, start: &[u8]) -> io::Result<()> {
+    /// Writes the whole file: `start`, blanks and the tallies.
+    fn fill(&mut self, start: &[u8]) -> io::Result<()> {
         for (piece, bytes) in start.chunks(PIECE_SECTORS * SECTOR).enumerate() {
             self.write(piece * PIECE_SECTORS, bytes)?;
         }
@@ -151,7 +194,7 @@ impl Journal {
         }
         // It is cached in large folios, all of whose blocks the kernel would visit at each append.
         let _ = fadvise(&self.file, 0, None, Advice::DontNeed);
-        Ok(())
+        self.renew_tallies()
     }
 
     fn write(&self, sector: usize, bytes: &[u8]) -> io::Result<()> {
@@ -187,5 +230,7 @@ fn read_from_disk(file: &File) -> io::Result<(Vec<u8>, Option<io::Error>)> {
             outcome => outcome?,
         }
     }
+    // It is now cached in large folios, which a file system may write back whole.
+    fadvise(file, 0, None, Advice::DontNeed)?;
     Ok((bytes, read_error))
 }

@@ -50,6 +50,8 @@ pub struct Ledger {
 #[derive(Debug, Default)]
 pub struct State {
     pub table: Table,
+    /// No other store may have what this one confirms.
+    pub is_only_copy: bool,
     /// Absent while a caller is syncing it, and after it has failed.
     journal: Option<Journal>,
     is_syncing: bool,
@@ -170,7 +172,11 @@ impl Ledger {
                 let journal = state.journal.take().expect("it is neither in use nor broken");
                 let batch = take(&mut state.pending);
                 state.room -= sectors::count(batch.len());
-                self.write(&mut state, || journal.append(&batch))?;
+                let has_spare = state.is_only_copy;
+                self.write(&mut state, || match has_spare {
+                    true => journal.write_spare(&batch)?.append(&batch),
+                    false => journal.append(&batch),
+                })?;
             }
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! The journal's format, which can tell a torn write from damage.
 //!
 //! ```text
-//! file     header │ batch │ batch │ … │ mark │ blank │ blank    each a whole number of pages
+//! file     header │ batch │ batch │ … │ mark │ blank │ … │ tally │ tally    each a whole number of pages
 //! header   magic: 8 │ version: u32 │ disk id: u64 │ salt: u64 │ zeros │ checksum: u64
 //! sector   payload: 496 │ batch's first sector: u32 │ length: u16 │ kind: u16 │ checksum: u64
 //! ```
@@ -11,9 +11,13 @@
 //!
 //! The file is filled with checksummed blanks before it is used, and a batch with a blank in it was never
 //! synced. Once a batch is synced, a mark is written in the page after it, until the next batch takes its
-//! place. So one page of garbage in the last batch is a torn write if no mark follows, and any other is
-//! damage. The mark has no sync of its own. If power fails before it is written and that batch rots too, the
-//! disk is one write old, and no holder that has restarted is believed alone.
+//! place. One stretch of rot could take both, so the file's last two pages say in turn how far it is synced.
+//! These *tallies* are blanks that have that sector in place of a batch's first. Garbage past them is a torn
+//! write if no mark follows, and any other is damage. In a file that has no tally yet, only one page may be torn.
+//!
+//! The mark and the tally have no sync of their own. If power fails before they are written and that batch rots
+//! too, the disk is one write old, and no holder that has restarted is believed alone. A store that may be the only
+//! copy therefore syncs a *spare* with each batch: a copy of it, in the payloads of the blanks after its mark.
 //!
 //! Checksums are seeded with the file's salt and the sector's position.
 
@@ -21,6 +25,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const SECTOR: usize = 512;
 pub const PAGE_SECTORS: usize = crate::PAGE / SECTOR;
+pub const TALLY_SECTORS: usize = 2 * PAGE_SECTORS;
 const PAYLOAD: usize = 496;
 const CHECKSUM_AT: usize = SECTOR - 8;
 const MAGIC: &[u8; 8] = b"TWCHAINS";
@@ -89,6 +94,29 @@ impl Header {
         (first..first + PAGE_SECTORS).flat_map(|at| self.sector(at, first, MARK, &[])).collect()
     }
 
+    /// A page at the sector `first`, which says that all before the sector `synced` has been synced.
+    pub fn tally(self, first: usize, synced: usize) -> Vec<u8> {
+        (first..first + PAGE_SECTORS).flat_map(|at| self.sector(at, synced, BLANK, &[])).collect()
+    }
+
+    /// Pages from the sector `first` on, with a checksum and then the `bytes` of the batch that starts at `of`.
+    pub fn spare(self, first: usize, of: usize, bytes: &[u8]) -> Vec<u8> {
+        let bytes = [&xxh3_64_with_seed(bytes, self.salt).to_le_bytes(), bytes].concat();
+        let payloads = bytes.chunks(PAYLOAD).chain(std::iter::repeat(&[][..]));
+        let sectors = (first..first + count(bytes.len())).zip(payloads);
+        Vec::from_iter(sectors.map(|(at, it)| self.sector(at, of, BLANK, it))).into_flattened()
+    }
+
+    /// The batch that starts at the sector `of`, if the file has a whole spare of it.
+    pub fn find_spare(self, file: &[u8], of: usize) -> Option<Vec<u8>> {
+        let later = file.as_chunks().0.iter().enumerate().skip(of);
+        let sound = later.filter_map(|(at, sector)| self.parse(at, sector));
+        let parts = sound.filter(|&(first, kind, _)| (first, kind) == (of, BLANK));
+        let bytes = Vec::from_iter(parts.map(|(.., payload)| payload)).concat();
+        let (checksum, batch) = bytes.split_first_chunk()?;
+        (*checksum == xxh3_64_with_seed(batch, self.salt).to_le_bytes()).then(|| batch.to_vec())
+    }
+
     pub fn blanks(self, positions: std::ops::Range<usize>) -> Vec<u8> {
         let sectors: Vec<_> = positions.map(|at| self.sector(at, 0, BLANK, &[])).collect();
         sectors.into_flattened()
@@ -128,10 +156,13 @@ pub fn decode(file: &[u8]) -> Result<Contents, Unreadable> {
     let parse = |position| header.parse(position, sectors.get(position)?);
 
     let alignment = if version == OLDEST_VERSION { 1 } else { PAGE_SECTORS };
+    let tallies = (sectors.len().saturating_sub(TALLY_SECTORS)..sectors.len()).filter_map(parse);
+    let synced = tallies.filter(|(_, kind, _)| *kind == BLANK).map(|it| it.0).max().unwrap_or(0);
     // A file that is cut short, or whose end is damaged, may have lost its mark.
     let may_be_torn = |position: usize| {
         let mut later = (position + 1).next_multiple_of(PAGE_SECTORS)..sectors.len();
-        version > OLDEST_VERSION && !later.is_empty() && later.all(|at| parse(at).is_some())
+        synced > 0
+            || version > OLDEST_VERSION && !later.is_empty() && later.all(|at| parse(at).is_some())
     };
 
     let (mut batches, mut batch) = (Vec::new(), Vec::new());
@@ -153,7 +184,7 @@ pub fn decode(file: &[u8]) -> Result<Contents, Unreadable> {
     }
     // Batches are synced one at a time, so a later one, or its mark, proves that this one was confirmed.
     let is_later = |(first, kind, _): (usize, u16, &[u8])| kind != BLANK && first != end;
-    if (position..sectors.len()).filter_map(parse).any(is_later) {
+    if end < synced || (position..sectors.len()).filter_map(parse).any(is_later) {
         return Err(Unreadable::Damaged { sector: position });
     }
     Ok(Contents { version, header, batches, end })
@@ -217,6 +248,18 @@ mod tests {
             let mut zeroed = file.clone();
             zeroed[len..].fill(0);
             assert!(is_honest(&file[..len]) && is_honest(&zeroed), "cut at {len}");
+        }
+    }
+
+    #[test]
+    fn garbage_of_any_length_is_a_torn_write_only_past_the_tallies() {
+        let (mut sound, batches) = sample();
+        sound.extend([HEADER.tally(48, 24), HEADER.tally(56, 32)].concat());
+        for first in (8..48).step_by(PAGE_SECTORS) {
+            let mut file = sound.clone();
+            file[first * SECTOR..56 * SECTOR].fill(0xa5);
+            let read = decode(&file).ok().map(|it| it.batches);
+            assert_eq!(read, (first >= 32).then(|| batches.clone()));
         }
     }
 
