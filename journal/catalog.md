@@ -117,7 +117,7 @@ would have handed a controller a wrong owner or epoch.
 On etcd each value now ends in a CRC of its key and itself, and one more key counts the log's chunks, so a lost *last*
 chunk shows too. A reader that finds damage asks the other members in turn. The test flips a bit in a running member's
 file. Its first version failed, apparently because etcd wrote a sound copy of the page from memory over the flip, so it
-now flips until that member shows the damage. A rotten member that leads etcd still hands its database to a learner.
+now flips until that member shows the damage. A rotten member that leads etcd still hands its database to a learner, which [refuses it](etcd-rebuild.md#limits).
 
 The embedded store checks its whole file at the start of each term. Its test flips each byte of the header and a sample
 of the rest, in a file as a crash leaves it. **The wrong guess** was that redb's two-phase commit would do: of some 250

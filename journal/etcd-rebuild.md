@@ -96,5 +96,5 @@ renames with any sync, so a missing sync of a *folder* could have gone unseen. O
 ## Limits
 
 - A rebuild needs all three machines, though one may have an empty disk.
-- Only a rebuild checks the database that it hands on. A rotten member that leads a running cluster still gives its own to a learner, and [the reader](catalog.md#flipped-bits) then depends on the third.
+- A rotten member that leads a running cluster sends its database to a learner. The learner checks it, and asks again until the lead has moved. `control/joiner-is-sent-a-rotten-database.py` shows that on real members, and that all three copies end up sound.
 - If two members have no log, nothing is rebuilt, even when the third's would do.

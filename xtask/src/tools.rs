@@ -23,6 +23,7 @@ const PACKAGES: &[(&str, &str)] = &[
     ("python3", "python3"),
     ("samtools", "samtools"),
     ("snakemake", "snakemake"),
+    ("strace", "strace"),
     ("unshare", "util-linux"),
     ("/usr/include/fftw3.h", "libfftw3-dev"),
     ("/usr/include/fuse3/fuse.h", "libfuse3-dev"),
