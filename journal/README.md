@@ -154,16 +154,20 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A controller that slept for two weeks deleted every ended job as it woke](bugs/sleeping-controller-forgets-jobs.md)
 - [A controller took itself for one more controller](bugs/controller-is-its-own-peer.md)
 - [A coupled job that was ending never replaced a lost copy](bugs/ending-job-keeps-one-copy.md)
+- [A crash lost files that fitted in no checkpoint](bugs/crash-loses-files-that-fit-in-no-checkpoint.md)
 - [A crash made a pthread repeat all its short sleeps](bugs/pthread-repeats-its-sleeps.md)
 - [A crash shuffled the values of a channel that joins had put in order](bugs/crash-reorders-a-channel.md)
 - [A crash while files were delivered made them pass the limit on storage](bugs/redelivery-takes-the-storage.md)
 - [A deep path got an honest worker killed](bugs/deep-path-kills-the-worker.md)
 - [A deleted file failed its job, or another of its tenant](bugs/deleted-file-fails-the-job.md)
+- [A deleted file kept the disks full, or a write never returned](bugs/deleted-file-keeps-the-disks-full.md)
+- [A delivery that 7a560f1 began was cut short after the upgrade](bugs/voided-delivery-of-7a560f1.md)
 - [A device on standard input read as empty](bugs/device-on-standard-input.md)
 - [A drain threw away a job's work if its cut was slow](bugs/drain-loses-a-slow-cut.md)
 - [A false exit held up every tenant's quota, and blocked a drain](bugs/false-exit.md)
 - [A few seconds of short sleeps left a pthread's turn at five minutes](bugs/ticks-leave-a-long-turn.md)
 - [A field that was skipped on one side still changed a value](bugs/one-sided-field-changes-a-value.md)
+- [A file that was written until `EDQUOT` was lost](bugs/file-written-until-the-limit-is-lost.md)
 - [A head that was replaced at a new address left a dead voter](bugs/replaced-head-leaves-a-dead-voter.md)
 - [A job whose large file was lost still showed as a success](bugs/job-with-a-lost-file-shows-success.md)
 - [A mapped file was older than its thread's last line](bugs/mapped-file-is-older-than-its-last-line.md)
@@ -172,11 +176,14 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A restart during an upgrade spoilt the way back](bugs/early-restart-spoils-the-way-back.md)
 - [A restore, or an old catalog, destroyed both copies of large files](bugs/restore-loses-large-files.md)
 - [A restore lost the files of an array's finished tasks](bugs/restore-loses-an-arrays-finished-tasks.md)
+- [A second crash restored older files](bugs/second-crash-restores-older-files.md)
+- [A thread that could not be restored cost the others their files](bugs/broken-thread-costs-another-its-files.md)
 - [After a failover, a node skipped its drain on SIGTERM](bugs/sigterm-skips-its-drain-after-a-failover.md)
 - [Replicates drew the same random numbers](bugs/replicates-share-a-seed.md)
 - [Files lost their modes, and dot files their names](bugs/modes-and-dot-files.md)
 - [A 32-bit call ended a job early, with status 0](bugs/32-bit-call-ends-a-job.md)
 - [After a join, the values of early descendants were missed](bugs/first-of-many-grandchildren-is-missed.md)
+- [Rot after a power cut left a single machine one write old](bugs/rot-after-a-power-cut-rolls-back.md)
 - [Slow MPI polls missed a message](bugs/slow-polls-miss-a-message.md)
 - [A file was refused with a fifth of the memory still free](bugs/file-grows-by-too-much.md)
 - [A finished job waited for ever for a child that it did not need](bugs/lost-child-holds-up-success.md)
@@ -393,6 +400,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Two OS threads that wait on channels missed the end of a server](bugs/two-askers-miss-a-servers-end.md)
 - [Two input folders with the same base name were merged](bugs/input-folders-are-merged.md)
 - [Two pthreads that computed starved one that slept](bugs/two-workers-starve-a-ticking-pthread.md)
+- [Two torn pages cost a node its whole store](bugs/blackout-tears-two-pages.md)
 - [Two uploads at once made one leader after another give way](bugs/two-uploads-unseat-every-leader.md)
 - [Under a `ulimit -f`, a job with many tiny inputs waited for ever](bugs/inputs-pass-ulimit.md)
 - [Under steady faults a job kept none of its work](bugs/steady-faults-stop-a-job.md)

@@ -7,7 +7,7 @@
 **Fix.** Such a copy stops when it is told not to deliver. The controller also takes no `Restart` from a thread whose files count as delivered.
 
 A copy could also resume from the middle of a delivery that another had voided, and take it all for stored. So a stopped thread is now captured as it was before its delivery.
-A checkpoint that 7a560f1 took in mid-delivery has lost the names of the files that had left, so it still resumes.
+A checkpoint that 7a560f1 took in mid-delivery is [another matter](voided-delivery-of-7a560f1.md).
 
 That fix was incomplete, as a later audit found. The thread still freed its memory as soon as its files had left, so a later move or checkpoint named files that it did not have.
 A move crashed the worker at its destination. Such a checkpoint crashed 3,708 workers in two minutes, and the cancel never ended. The thread now frees its memory only once the directory has recorded the delivery.

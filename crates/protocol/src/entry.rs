@@ -132,6 +132,8 @@ pub enum CatchUp {
     Undone,
     /// [`FileState::ShownSaved`].
     ShownSaved,
+    /// It has been told to stop with files that are in no checkpoint. Its log has all that was shown of them.
+    Replayable,
 }
 
 impl CatchUp {
@@ -238,4 +240,6 @@ pub enum Op {
     ReadyToSuspend { order: u64, saved: Saved },
     /// From a holder of a thread that has no owner, at any epoch: its copy is damaged.
     CopyDamaged,
+    /// The replay that its job's end waits for has had to wait for another thread. It is repeated like `Obstructed`.
+    ReplayWaits,
 }

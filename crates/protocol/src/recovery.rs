@@ -78,12 +78,17 @@ pub struct Sought {
     pub epoch: Epoch,
     /// What must be found, if the job recovers as a whole.
     pub point: Option<Point>,
+    /// Its job counts on a checkpoint that may never have been confirmed, and so lie on one holder only.
+    pub needs_newest: bool,
 }
 
 impl Sought {
     pub fn decide(&self, heard: &[(Holder, Testimony)]) -> Recovery {
         match &self.point {
             Some(point) => decide_for(point, heard),
+            None if self.needs_newest && heard.iter().any(|it| it.1 == Testimony::Silent) => {
+                Recovery::Wait
+            }
             None => decide(heard),
         }
     }

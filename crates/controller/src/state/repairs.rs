@@ -100,7 +100,12 @@ impl State {
         let (target, kept) = self.roster.choose_repair(key, holders, failed)?;
         let tenant = self.jobs.get(&key.job)?.submission.job.tenant;
         let weight = self.tenants.get(&tenant).map_or(1.0, |it| it.weight);
-        let chain = Sought { key, epoch: entry.epoch, point: entry.committed().cloned() };
+        let chain = Sought {
+            key,
+            epoch: entry.epoch,
+            point: entry.committed().cloned(),
+            needs_newest: entry.needs_newest_checkpoint(),
+        };
         let request = Repair { chain, holders: holders.to_vec(), tenant, weight };
         Some(PendingRepair { contact: self.contact_of(target.node)?, request, target, kept })
     }

@@ -181,7 +181,8 @@ impl Session {
         let thread = self.thread(key);
         let (Entry { files, must_stop, .. }, wishes) =
             (thread.entry.as_ref().expect("custody is settled"), &mut thread.copy.wishes);
-        let is_asking = matches!(wishes.need, Some((Need::Files, _))) && !must_stop;
+        let is_asking =
+            matches!(wishes.need, Some((Need::Files, _))) && (!must_stop || *files == Files::Held);
         if is_asking && *files != Files::None {
             wishes.need = None;
             self.command(key, Command::FilesRecorded);

@@ -64,6 +64,8 @@ struct Threads {
     stopping: Option<Outcome>,
     /// What threads' present copies have said in [`Op::Obstructed`].
     obstacles: BTreeMap<ThreadId, Obstacle>,
+    /// Those whose present copies have said [`Op::ReplayWaits`].
+    waiting_replays: BTreeSet<ThreadId>,
     /// That has failed the job, so no thread may live to take a checkpoint.
     do_workers_keep_dying: bool,
 }
@@ -93,6 +95,8 @@ pub struct Tally {
     /// Those of them that have not been asked to catch up, and those that are at it.
     pub unasked: u64,
     pub catching_up: u64,
+    /// Those that can never run again.
+    pub undone: u64,
     pub told_to_stop: u64,
     /// Threads that the job's end waits for, once it is stopping.
     pub awaited: u64,
@@ -372,6 +376,7 @@ impl Directory {
             if new.as_ref().map(copy) != Some(copy(&old)) {
                 threads.finished.remove(&key.thread);
                 threads.obstacles.remove(&key.thread);
+                threads.waiting_replays.remove(&key.thread);
             }
             self.unplaced.remove(&key);
             if let Some(suspension) = &old.suspension {
@@ -424,6 +429,7 @@ impl Tally {
             (&mut self.with_files, entry.holds_files()),
             (&mut self.unasked, entry.holds_files() && entry.catch_up == CatchUp::NotAsked),
             (&mut self.catching_up, entry.is_catching_up()),
+            (&mut self.undone, entry.catch_up == CatchUp::Undone),
             (&mut self.told_to_stop, entry.must_stop),
             (&mut self.awaited, entry.is_awaited()),
             (&mut self.unplaced, living && entry.owner.is_none() && !entry.is_suspended()),

@@ -121,13 +121,22 @@ impl Directory {
             }
             Op::Retire if entry.exited => return self.put(key, None),
             Op::FailJob { reason } => {
-                if entry.restoring {
+                let (is_restoring, is_coupled) = (entry.restoring, entry.member.is_some());
+                // It may have strayed from what it had shown.
+                self.put(key, Some(Entry { catch_up: CatchUp::Undone, ..entry }));
+                if is_restoring {
                     self.write_off(key);
-                } else if entry.holds_files() {
-                    // It may have strayed from what it had shown.
-                    self.put(key, Some(Entry { catch_up: CatchUp::Undone, ..entry }));
                 }
-                return self.step_ending(key.job, &Event::Abort(Outcome::Broken(reason.clone())));
+                let event = if is_coupled { Event::Abort } else { Event::Stop };
+                return self.step_ending(key.job, &event(Outcome::Broken(reason.clone())));
+            }
+            // A stopped thread answers nobody, so this one is stopped too.
+            Op::ReplayWaits if entry.catch_up == CatchUp::Replayable => {
+                entry.catch_up = CatchUp::Done { is_safe: false };
+            }
+            Op::ReplayWaits => {
+                self.threads(key.job).waiting_replays.insert(key.thread);
+                return;
             }
             Op::StopJob { reason } => {
                 return self.stop_job(key.job, Outcome::Broken(reason.clone()));

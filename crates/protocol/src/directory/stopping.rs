@@ -1,7 +1,7 @@
 //! Carries out what [`crate::ending`] decides, for as long as a job has entries.
 //!
 //! Invariant: a thread makes no file before its entry says [`Files::Held`]. One that has been told to
-//! stop does not run again, even if it is lost and restored.
+//! stop does nothing new, even if it is lost and restored. At most it replays, to make its files again.
 
 use super::{Directory, Outcome, Threads};
 use crate::ending::{self, Action, Ending, Event, Obstacle, Phase, files};
@@ -42,6 +42,17 @@ impl Directory {
                 Action::RemoveThreads(outcome) => self.remove_job(job, outcome),
                 Action::RecordEnd(_) => unreachable!("job {job} still has threads"),
             }
+        }
+        if matches!(event, Event::Abort(_) | Event::Hurry) {
+            self.give_up_replays(job);
+        }
+    }
+
+    fn give_up_replays(&mut self, job: JobId) {
+        let due = self.entries(job).filter(|(_, it)| it.catch_up == CatchUp::Replayable);
+        for (thread, entry) in Vec::from_iter(due.map(|(thread, it)| (thread, it.clone()))) {
+            let catch_up = CatchUp::Done { is_safe: false };
+            self.put(ThreadKey { job, thread }, Some(Entry { catch_up, ..entry }));
         }
     }
 
@@ -142,14 +153,23 @@ impl Threads {
         }
         // This is asked after every op, so the entries are read only if the answer could be yes.
         let common = self.common_obstacle();
-        if common.is_none() && (self.obstacles.len() as u64) < self.tally.catching_up {
+        if common.is_none()
+            && ((self.obstacles.len() + self.waiting_replays.len()) as u64) < self.tally.catching_up
+        {
             return false;
         }
         // A crash in the delivery must not fail a job that was right, so a success takes no risk.
         let worst = if self.stopping.is_some() { Obstacle::Permanent } else { Obstacle::Temporary };
         self.entries.iter().all(|(thread, entry)| {
             let obstacle = common.max(self.obstacles.get(thread).copied());
+            // What a thread waits for may have been lost with the one that can never run again.
+            let is_replaying = matches!(entry.catch_up, CatchUp::Asked { .. });
+            let may_wait_in_vain = match is_replaying {
+                true => self.waiting_replays.contains(thread),
+                false => obstacle.is_some(),
+            };
             files::may_stop(entry, obstacle.min(Some(worst)))
+                || (self.tally.undone > 0 && may_wait_in_vain)
         })
     }
 

@@ -243,6 +243,8 @@ fn files_that_were_never_saved_are_not_whole_after_a_crash() {
         let files = if is_safe { FileState::Saved } else { FileState::Unsaved };
         say(&mut directory, KEY, Op::CaughtUp(files));
         say(&mut directory, KEY, Op::Obstructed(Some(Obstacle::Permanent)));
+        // The stop has let out lines that are in no log.
+        say(&mut directory, KEY, Op::CaughtUp(files));
         directory.end_session(B);
         directory.place(KEY, C);
         say(&mut directory, KEY, Op::Stopped { is_behind: false });

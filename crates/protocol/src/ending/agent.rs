@@ -14,6 +14,7 @@ pub struct Agent {
     /// Set once its output and files are stored, to whether it was behind.
     stopped: Option<bool>,
     was_obstructed: bool,
+    does_replay_wait: bool,
     sent: Vec<Op>,
 }
 
@@ -35,7 +36,11 @@ pub struct Duties {
 
 impl Agent {
     pub fn on_caught_up(&mut self, files: FileState) {
-        self.files = Some(files);
+        (self.files, self.does_replay_wait) = (Some(files), false);
+    }
+
+    pub fn on_replay_waiting(&mut self) {
+        self.does_replay_wait = true;
     }
 
     pub fn on_stopped(&mut self, is_behind: bool) {
@@ -69,6 +74,10 @@ impl Agent {
         }
         let Saving { obstacle, is_committed } = saving();
         self.was_obstructed |= obstacle.is_some();
+        if entry.catch_up == CatchUp::Replayable && self.told == Some(Stop::Soon) {
+            // From here on, that report means that the stop has let out lines which are in no log.
+            self.files.take_if(|it| *it == FileState::Unsaved);
+        }
         // A thread that runs waits for the commit itself.
         let is_true = |files| files == FileState::Unsaved || !entry.must_stop || is_committed;
         let files = self.files.filter(|&it| is_true(it) && entry.catch_up_after(it).is_some());
@@ -77,6 +86,7 @@ impl Agent {
             true => self.stopped.map(|is_behind| Op::Stopped { is_behind }),
             false => self.was_obstructed.then_some(Op::Obstructed(obstacle)),
         });
+        ops.extend(self.does_replay_wait.then_some(Op::ReplayWaits));
         let earlier = std::mem::replace(&mut self.sent, ops.clone());
         ops.retain(|op| !earlier.contains(op));
         // A copy that has delivered its files keeps them until it hears that they are no longer wanted.

@@ -3,7 +3,8 @@
 //! ```text
 //!   NotAsked ─▶ Asked ─▶ Done { is_safe: false } ─▶ ShownSaved ─▶ Done { is_safe: true }
 //!                 ▲             │        │
-//!                 └─── a loss ──┘        └── a loss after the stop ──▶ Undone
+//!                 └─── a loss ──┘        ├── a loss after the stop ──▶ Undone
+//!                                        └── the stop ──▶ Replayable, until it shows lines that are in no log
 //! ```
 //!
 //! A change to a file is *shown* once the thread has sent or printed anything after it.
@@ -44,7 +45,7 @@ pub fn may_stop(entry: &Entry, obstacle: Option<Obstacle>) -> bool {
         CatchUp::NotAsked | CatchUp::Asked { .. } => false,
         CatchUp::Done { is_safe: false } => obstacle == Some(Obstacle::Permanent),
         CatchUp::ShownSaved => obstacle.is_some(),
-        CatchUp::Done { is_safe: true } | CatchUp::Undone => true,
+        CatchUp::Done { is_safe: true } | CatchUp::Undone | CatchUp::Replayable => true,
     }
 }
 
@@ -62,6 +63,7 @@ impl Entry {
     pub fn stop_order(&self) -> Option<Stop> {
         let deliver = self.files == Files::Held;
         match self.must_stop {
+            true if deliver && self.catch_up == CatchUp::Replayable => Some(Stop::AfterReplay),
             true => Some(Stop::Now { deliver }),
             false => (deliver && self.catch_up != CatchUp::NotAsked).then_some(Stop::Soon),
         }
@@ -72,7 +74,7 @@ impl Entry {
         let known = match self.catch_up {
             _ if !self.holds_files() || self.stop_order().is_none() => return None,
             CatchUp::Done { is_safe: true } | CatchUp::Undone => return None,
-            CatchUp::NotAsked | CatchUp::Asked { .. } => None,
+            CatchUp::NotAsked | CatchUp::Asked { .. } | CatchUp::Replayable => None,
             CatchUp::Done { is_safe: false } => Some(FileState::Unsaved),
             CatchUp::ShownSaved => Some(FileState::ShownSaved),
         };
@@ -88,13 +90,22 @@ impl Entry {
             CatchUp::Done { is_safe: false } if self.must_stop => CatchUp::Undone,
             CatchUp::Done { is_safe: false } => CatchUp::ASKED,
             // It may have counted on the checkpoint that it was restored from, which one holder may lack.
-            CatchUp::ShownSaved if self.committed().is_none() => CatchUp::ASKED,
+            CatchUp::ShownSaved if self.committed().is_none() && !self.must_stop => CatchUp::ASKED,
             catch_up => catch_up,
         }
     }
 
+    /// Whether a restore must hear every holder. The thread cannot replay, and the checkpoint that has its files
+    /// may be one that it was restored from, which one holder may lack.
+    pub fn needs_newest_checkpoint(&self) -> bool {
+        self.must_stop && self.holds_files() && self.catch_up == CatchUp::ShownSaved
+    }
+
     /// A stop lets out lines that wait for a round. Those of any rank may speak of this one's files.
     pub fn catch_up_after_stop(&self) -> CatchUp {
+        if self.committed().is_none() && self.catch_up == (CatchUp::Done { is_safe: false }) {
+            return CatchUp::Replayable;
+        }
         let may_have_shown = self.committed().is_some() && self.owner.is_some();
         let unsaved = self.catch_up_after(FileState::Unsaved).filter(|_| may_have_shown);
         unsaved.unwrap_or(self.catch_up)

@@ -34,7 +34,7 @@ impl ThreadIo {
         if unread + len > MAX_MESSAGE_BYTES {
             return Poll::Ready(Err(MailError::TooLarge));
         }
-        self.call(fx, |io, fx| {
+        self.call_on_others(fx, |io, fx| {
             io.sending = true;
             if to != io.me() {
                 let has_spare_room = fx.spare_bytes.is_none_or(|spare_bytes| len < spare_bytes);
@@ -77,7 +77,7 @@ impl ThreadIo {
 
     /// A child's id, without waiting for its birth. `None`: see [`Self::refusal`].
     pub fn try_spawn(&mut self, fx: &mut Effects) -> Poll<Option<ThreadId>> {
-        self.call(fx, |io, fx| {
+        self.call_on_others(fx, |io, fx| {
             if io.children.is_full() || io.must_wait_to_spawn() {
                 return Poll::Pending;
             }

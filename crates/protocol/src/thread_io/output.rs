@@ -76,6 +76,12 @@ impl Output {
         self.let_go.offset == self.stored.offset && self.let_go != self.stored
     }
 
+    /// Whether this is a delivery, and a later copy has begun another.
+    pub fn is_voided(&self) -> bool {
+        (Mark::restart(tidewater_model::Epoch(0)).offset..self.stored.offset)
+            .contains(&self.written)
+    }
+
     pub fn hash(&self) -> u32 {
         self.hash
     }

@@ -72,7 +72,7 @@ impl ThreadIo {
         fx: &mut Effects,
     ) -> Poll<Result<Envelope, MailError>> {
         from.map_or(Ok(()), |from| self.check_exists(from))?;
-        self.call(fx, |io, fx| {
+        self.call_on_others(fx, |io, fx| {
             let earlier = io.wait.take();
             let outcome = if from.is_some() && timeout.is_none() {
                 ready!(io.look(from, port, None, earlier, fx))

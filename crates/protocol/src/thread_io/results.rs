@@ -31,6 +31,11 @@ pub struct Results {
     /// Set while its job waits for it. The node says so again after a move.
     #[serde(skip)]
     catching_up: Option<CatchingUp>,
+    /// It stops once its replay has made so many.
+    #[serde(skip)]
+    stop_at_changes: Option<u64>,
+    #[serde(skip)]
+    has_told_of_wait: bool,
     /// The changes in the checkpoint that it was restored from, until it moves.
     #[serde(skip)]
     restored_changes: u64,
@@ -58,6 +63,7 @@ impl Results {
     /// The node may have forgotten what it was told.
     pub fn repeat(&mut self, log_end: u64) {
         self.unshown_mark = (self.marked_changes > 0).then_some(log_end);
+        self.has_told_of_wait = false;
     }
 
     fn has_unmarked_changes(&self) -> bool {
@@ -181,11 +187,43 @@ impl ThreadIo {
 
     /// Obeys [`Stop::Soon`](crate::wire::worker::Stop::Soon).
     pub fn begin_catching_up(&mut self, fx: &mut Effects) {
+        // A call that is blocked is made again, and says if it waits for another thread.
+        fx.wake |= self.is_behind();
         self.step(fx, |io, _| {
             let shown_changes = io.shown_changes();
             io.results.is_job_ending = true;
             io.results.catching_up = Some(CatchingUp { shown_changes, changes: None, told: None });
         });
+    }
+
+    /// Says whether the thread has files to make again before it stops.
+    pub fn put_off_stop(&mut self, fx: &mut Effects) -> bool {
+        fx.wake = true;
+        let is_put_off = !self.life.is_silent() && !self.is_stopped() && self.is_behind();
+        self.results.stop_at_changes = is_put_off.then(|| self.shown_changes());
+        is_put_off
+    }
+
+    /// Says once that the stop which was put off is due.
+    pub fn take_due_stop(&mut self) -> bool {
+        self.results.stop_at_changes.take_if(|it| *it <= self.results.changes).is_some()
+    }
+
+    /// For a call that may wait for another thread.
+    pub(super) fn call_on_others<T>(
+        &mut self,
+        fx: &mut Effects,
+        call: impl FnOnce(&mut Self, &mut Effects) -> Poll<T>,
+    ) -> Poll<T> {
+        let (answer, results) = (self.call(fx, call), &mut self.results);
+        let awaited = results.stop_at_changes.or(results.catching_up.map(|it| it.shown_changes));
+        if answer.is_pending()
+            && awaited > Some(results.changes)
+            && !std::mem::replace(&mut results.has_told_of_wait, true)
+        {
+            fx.events.push(Event::ReplayWaits);
+        }
+        answer
     }
 
     pub(super) fn catch_up(&mut self, fx: &mut Effects) {

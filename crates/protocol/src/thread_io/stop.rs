@@ -94,7 +94,8 @@ impl ThreadIo {
         }
         self.output.flush(&mut fx.events);
         if self.life == Life::Stopped && self.output.is_stored() {
-            fx.events.push(Event::Stopped { is_behind: self.is_behind() });
+            let is_behind = self.is_behind() || self.output.is_voided();
+            fx.events.push(Event::Stopped { is_behind });
         }
     }
 }

@@ -159,6 +159,8 @@ pub enum Stop {
     /// It never runs again. It sends out what it has printed, with `deliver` its files too, as they
     /// are, and then says `Stopped`.
     Now { deliver: bool },
+    /// It stops and delivers as soon as its files have all the changes that were shown.
+    AfterReplay,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -308,6 +310,8 @@ pub enum Event {
     /// The rest of the loan is free, and no crash can bring back a child that used it.
     LoanReturned,
     Chunks(ChunkEvent),
+    /// Its job is ending, and the replay that would make its files again has to wait for another thread.
+    ReplayWaits,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -311,7 +311,7 @@ impl Cluster {
                 self.act(Action::Show(at))?;
                 let Node { agent, guest, .. } = &mut self.nodes[at];
                 let (guest, _) = guest.as_ref().filter(|(guest, _)| guest.is_stopped())?;
-                if guest.stop == Some(Stop::Now { deliver: true }) {
+                if guest.stop != Some(Stop::Now { deliver: false }) {
                     self.durable[at].delivered = guest.changes;
                 }
                 agent.on_stopped(guest.is_behind());

@@ -28,6 +28,7 @@ impl Guest {
 
     pub fn is_stopped(&self) -> bool {
         matches!(self.stop, Some(Stop::Now { .. }))
+            || (self.stop == Some(Stop::AfterReplay) && !self.is_behind())
     }
 
     pub fn is_behind(&self) -> bool {
@@ -54,9 +55,11 @@ impl Guest {
     pub fn news(&mut self, durable: &Durable) -> Option<FileState> {
         let is_shown_saved = self.marked <= durable.checkpointed;
         let files = match self.stop? {
-            Stop::Now { .. } if is_shown_saved => FileState::ShownSaved,
-            Stop::Now { .. } => (self.marked > durable.logged).then_some(FileState::Unsaved)?,
-            Stop::Soon if self.is_behind() => return None,
+            Stop::Soon | Stop::AfterReplay if self.is_behind() => return None,
+            Stop::Now { .. } | Stop::AfterReplay if is_shown_saved => FileState::ShownSaved,
+            Stop::Now { .. } | Stop::AfterReplay => {
+                (self.marked > durable.logged).then_some(FileState::Unsaved)?
+            }
             Stop::Soon if self.changes <= durable.checkpointed => FileState::Saved,
             Stop::Soon if is_shown_saved => FileState::ShownSaved,
             Stop::Soon => FileState::Unsaved,

@@ -225,7 +225,7 @@ impl Seat {
         if let (
             Command::Drop
             | Command::Pause(true)
-            | Command::Stop(Stop::Now { .. })
+            | Command::Stop(Stop::Now { .. } | Stop::AfterReplay)
             | Command::Freeze(Purpose::Move),
             Some(thread),
         ) = (&command, self.thread())
@@ -284,6 +284,7 @@ impl Seat {
                 let landed = landed.and_then(|mut thread| {
                     thread.io.unpack(&luggage).map_err(io::Error::other)?;
                     thread.io.land(epoch, replay, fx);
+                    thread.rewind_old_delivery();
                     // Its pages can be loaded while those ahead of it run.
                     if is_planned && !missing.is_empty() && thread.is_computing() {
                         self.turn = Turn::of_newcomer();
@@ -414,5 +415,7 @@ fn obey_stop(thread: &mut Thread, stop: Stop, fx: &mut Effects) {
     match stop {
         Stop::Soon => thread.io.begin_catching_up(fx),
         Stop::Now { deliver } => thread.stop(deliver, fx),
+        Stop::AfterReplay if thread.io.put_off_stop(fx) => {}
+        Stop::AfterReplay => thread.stop(true, fx),
     }
 }

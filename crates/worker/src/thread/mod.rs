@@ -463,6 +463,9 @@ impl Thread {
 
     /// Does one thing, and says whether nothing was left to do.
     fn step(&mut self, fx: &mut Effects) -> Outcome<bool> {
+        if self.io.take_due_stop() {
+            self.stop(true, fx);
+        }
         self.write_notices(fx)?;
         self.space.finish_arriving()?;
         let was_shedding = self.system.additions.must_shed_cache;

@@ -268,7 +268,12 @@ async fn load_from_peer(node: &Node, address: &str, plans: Vec<Plan>) -> io::Res
 
 impl Patient {
     fn sought(&self) -> Sought {
-        Sought { key: self.errand.key, epoch: self.epoch, point: self.point.clone() }
+        Sought {
+            key: self.errand.key,
+            epoch: self.epoch,
+            point: self.point.clone(),
+            needs_newest: self.needs_newest,
+        }
     }
 
     fn give_up(self) {

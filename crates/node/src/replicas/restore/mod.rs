@@ -85,6 +85,7 @@ struct Patient {
     holders: Vec<Holder>,
     /// What to restore it to, if its job recovers as a whole.
     point: Option<Point>,
+    needs_newest: bool,
 }
 
 /// The memory that a restore needs.
@@ -160,6 +161,7 @@ impl Session {
             epoch: entry.epoch,
             holders: entry.restored_from().to_vec(),
             point: entry.committed().cloned(),
+            needs_newest: entry.needs_newest_checkpoint(),
             extents: entry.extents,
         });
     }

@@ -5,6 +5,7 @@
 
 use super::Modes;
 use super::names::Names;
+use super::tree::Node;
 use crate::thread::{Next, Thread};
 use std::mem::swap;
 
@@ -28,6 +29,18 @@ impl Thread {
             has_finished: false,
         }));
         self.state.next = Next::Deliver;
+    }
+
+    /// 7a560f1 captured threads in mid-delivery. Such a one begins again too, unless a file has left and lost its name.
+    pub fn rewind_old_delivery(&mut self) {
+        if !matches!(self.state.next, Next::Deliver) {
+            return;
+        }
+        let tree = &mut self.state.process.tree;
+        let names = tree.made.values().filter(|node| matches!(node, Node::Written(_))).count();
+        if names == tree.contents.values().filter(|it| it.named).count() {
+            (tree.handed_over_bytes, self.state.next) = (0, Next::Stop);
+        }
     }
 
     /// Takes the thread back to the start of any delivery. A second call undoes that.

@@ -304,7 +304,9 @@ impl Rig {
             }
             Event::ShowsFiles { .. } => Vec::new(),
             Event::Chunks(_) => panic!("these programs write no large file"),
-            Event::Stopped { .. } | Event::CaughtUp { .. } => panic!("no thread is stopped here"),
+            Event::Stopped { .. } | Event::CaughtUp { .. } | Event::ReplayWaits => {
+                panic!("no thread is stopped here")
+            }
             Event::Need(Need::Files) => vec![Command::FilesRecorded],
             Event::Spawn { .. }
             | Event::LoanSpent { .. }
