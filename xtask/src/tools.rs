@@ -33,6 +33,7 @@ const PACKAGES: &[(&str, &str)] = &[
     ("/usr/lib/python3/dist-packages/six.py", "python3-six"),
     ("/usr/lib/python3/dist-packages/matplotlib/__init__.py", "python3-matplotlib"),
     ("/usr/lib/python3/dist-packages/sklearn/__init__.py", "python3-sklearn"),
+    ("/usr/share/zoneinfo/Europe/Paris", "tzdata"),
 ];
 
 /// As root on Debian or its kin, installs whichever are missing.

@@ -5,14 +5,16 @@
 //! Nothing gets a permission that the user's umask withholds, or a set-id bit.
 //! A fetch succeeds only once every file, and the name that leads to it, is safe on the disk.
 
+use crate::fetched_links::{self, Renames};
 use crate::own_folders::OwnFolders;
 use crate::show;
 use anyhow::{Context, Result, ensure};
 use std::collections::BTreeSet;
 use std::fs::{self, File, Permissions};
 use std::io::{self, BufRead, BufReader, ErrorKind};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 use tempfile::TempPath;
 use tidewater_client::{Client, Error};
 use tidewater_model::JobRef;
@@ -20,6 +22,8 @@ use tidewater_model::api::{JobInfo, OutputFile};
 use tidewater_model::output_names::{OutputNames, with_suffix};
 
 const STATUS_LOST: u16 = 410;
+
+const DRAFT: &str = ".tidewater-";
 
 /// Copies the job's files into `dir`, and adds each one's path to `paths`. Where threads chose the
 /// same name, the lowest keeps it and the others get `NAME.thread-ID`, or in an array `NAME.task-INDEX`.
@@ -30,15 +34,15 @@ pub fn files(
     overwrite: bool,
     paths: &mut Vec<PathBuf>,
 ) -> Result<()> {
-    let (mut files, whole) = match client.files(job) {
+    let (mut files, whole) = match client.all_files(job) {
         Err(loss @ Error::Refused { status: STATUS_LOST, .. }) => {
             (client.files_of_intact_tasks(job)?, Err(loss))
         }
         files => (files?, Ok(())),
     };
-    files.sort_by_key(|file| (file.task, file.thread));
-    let (names, folders) = Default::default();
-    let mut fetch = Fetch { client, job, dir, overwrite, names, folders };
+    fetched_links::sort(&mut files);
+    let (names, folders, renames) = Default::default();
+    let mut fetch = Fetch { client, job, dir, overwrite, names, folders, renames };
     let new_levels = dir.ancestors().take_while(|it| !it.exists()).count();
     let (mut renamed, mut failures) = (Vec::new(), 0);
     for file in &files {
@@ -82,6 +86,7 @@ struct Fetch<'a> {
     overwrite: bool,
     names: OutputNames,
     folders: OwnFolders,
+    renames: Renames,
 }
 
 struct Placed {
@@ -98,7 +103,7 @@ impl Fetch<'_> {
             file.task.filter(|_| self.job.task.is_none()),
             file.thread,
         );
-        let parts = self.names.choose(&file.name, &author, is_users);
+        let parts = self.names.choose_for(&file.name, file.is_folder, &author, is_users);
         let parts = parts.context("its name leads out of the folder")?;
         let (name, folders) = parts.split_last().expect("a path has a part");
         let wanted = self.dir.join(parts.join("/"));
@@ -108,11 +113,12 @@ impl Fetch<'_> {
             let mode = modes.next().unwrap_or(OutputFile::USUAL_FOLDER_MODE);
             self.enter(&parent, name, mode).with_context(|| parent.join(name).display().to_string())
         })?;
-        let draft = draft_in(&folder, file.mode).with_context(|| folder.display().to_string())?;
-        self.client.download(self.job, file, &draft)?;
-        restrict_owner(&draft, file.mode).with_context(|| wanted.display().to_string())?;
-        let path =
-            self.place(draft, &folder, name).with_context(|| wanted.display().to_string())?;
+        let path = match file.is_folder {
+            true => self.enter(&folder, name, file.mode),
+            false => self.place(self.draft(file, &folder)?, &folder, name),
+        };
+        let path = path.with_context(|| wanted.display().to_string())?;
+        self.renames.note(file, path.strip_prefix(self.dir)?);
         if path != wanted {
             let advice = if self.overwrite { "" } else { "; --overwrite replaces files" };
             show::note(format_args!(
@@ -123,6 +129,27 @@ impl Fetch<'_> {
             self.names.take(path.strip_prefix(self.dir)?);
         }
         Ok(Placed { path, is_renamed: wanted != self.dir.join(&file.name) })
+    }
+
+    /// The whole file or link, under a name of its own.
+    fn draft(&self, file: &OutputFile, folder: &Path) -> Result<TempPath> {
+        let in_folder = || folder.display().to_string();
+        if let Some(said) = &file.link {
+            let target = self.renames.target(file, said, folder.strip_prefix(self.dir)?);
+            let link =
+                tempfile::Builder::new().prefix(DRAFT).make_in(folder, |it| symlink(&target, it));
+            return Ok(link.with_context(in_folder)?.into_temp_path());
+        }
+        let draft = draft_in(folder, file.mode).with_context(in_folder)?;
+        self.client.download(self.job, file, &draft)?;
+        if let Some(ns) = file.modified_ns {
+            let span = Duration::from_nanos(ns.unsigned_abs());
+            let time = if ns < 0 { UNIX_EPOCH - span } else { UNIX_EPOCH + span };
+            // Some network disks keep no times, which is no reason to go without the file.
+            _ = File::open(&draft).and_then(|it| it.set_modified(time));
+        }
+        restrict_owner(&draft, file.mode).with_context(in_folder)?;
+        Ok(draft)
     }
 
     fn make_output_folder(&mut self) -> io::Result<()> {
@@ -152,6 +179,10 @@ impl Fetch<'_> {
         };
         if self.overwrite && !fs::symlink_metadata(&path)?.is_dir() {
             draft.persist(&path)?;
+        } else if let Ok(target) = fs::read_link(&draft) {
+            if fs::read_link(&path).ok() != Some(target) {
+                return self.place(draft, folder, &self.beside(name));
+            }
         } else if path.is_file() && are_equal(&draft, &path).unwrap_or(false) {
             File::open(&path)?.sync_all()?;
         } else {
@@ -187,9 +218,7 @@ pub fn check_complete(job: &JobInfo) -> Result<()> {
 /// Others never have more rights to it than to the finished file. Its owner can write it, whatever the mode.
 fn draft_in(folder: &Path, mode: u16) -> io::Result<TempPath> {
     let mut builder = tempfile::Builder::new();
-    builder
-        .prefix(".tidewater-")
-        .permissions(Permissions::from_mode(u32::from(mode) & 0o777 | 0o600));
+    builder.prefix(DRAFT).permissions(Permissions::from_mode(u32::from(mode) & 0o777 | 0o600));
     Ok(builder.tempfile_in(folder)?.into_temp_path())
 }
 

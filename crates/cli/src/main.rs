@@ -11,6 +11,7 @@ mod compile;
 mod dev;
 mod doctor;
 mod fetch;
+mod fetched_links;
 mod follow;
 mod health;
 mod interrupts;

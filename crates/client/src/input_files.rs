@@ -121,11 +121,7 @@ impl InputFiles {
         if !turns_back && in_job(&spelt) == Some(join(folder, &said)) {
             return Some(said);
         }
-        let (ups, down) = folder
-            .ancestors()
-            .enumerate()
-            .find_map(|(ups, it)| Some((ups, end.strip_prefix(it).ok()?)))?;
-        Some(Path::new(".").join("../".repeat(ups)).join(down))
+        Some(input_names::path_from(folder, &end))
     }
 
     fn describe(&mut self, path: &Path, place: &Path) -> Result<fs::Metadata, Error> {

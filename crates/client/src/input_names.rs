@@ -80,6 +80,14 @@ pub fn join(folder: impl AsRef<Path>, path: &Path) -> PathBuf {
     joined
 }
 
+/// The relative path from one absolute path to another.
+pub fn path_from(folder: &Path, to: &Path) -> PathBuf {
+    let shared = folder.components().zip(to.components()).take_while(|(a, b)| a == b).count();
+    let ups = folder.components().skip(shared).map(|_| Component::ParentDir);
+    let path = PathBuf::from_iter(ups.chain(to.components().skip(shared)));
+    if path.as_os_str().is_empty() { ".".into() } else { path }
+}
+
 #[test]
 fn a_typed_path_names_its_input_and_a_base_name_gives_way() {
     let names = |given: &[&str]| {

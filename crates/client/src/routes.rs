@@ -171,9 +171,14 @@ impl Client {
         self.get(&format!("jobs/{}/files", escape(job)))
     }
 
-    /// The files of those of an array's tasks that have lost no output.
+    /// Its files, links and empty folders.
+    pub fn all_files(&self, job: impl Display) -> Result<Vec<OutputFile>, Error> {
+        self.get(&format!("jobs/{}/files?all=true", escape(job)))
+    }
+
+    /// The same, for those of an array's tasks that have lost no output.
     pub fn files_of_intact_tasks(&self, job: impl Display) -> Result<Vec<OutputFile>, Error> {
-        self.get(&format!("jobs/{}/files?intact_tasks=true", escape(job)))
+        self.get(&format!("jobs/{}/files?all=true&intact_tasks=true", escape(job)))
     }
 
     pub fn threads(&self, job: impl Display) -> Result<Vec<ThreadInfo>, Error> {

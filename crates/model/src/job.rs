@@ -33,6 +33,9 @@ pub struct JobSpec {
     pub recovery: Option<Recovery>,
     /// It has [inputs in users' stores](crate::objects), for whose list a node asks the leader.
     pub has_remote_inputs: bool,
+    /// Its files go to a store, which takes no links.
+    #[serde(default)]
+    pub publishes: bool,
 }
 
 /// What rolls back when one of a job's threads is lost.

@@ -32,13 +32,24 @@ impl OutputNames {
         author: &str,
         is_users_folder: impl Fn(&Path) -> bool,
     ) -> Option<Vec<String>> {
+        self.choose_for(name, false, author, is_users_folder)
+    }
+
+    /// The same, for a file or an empty folder.
+    pub fn choose_for(
+        &mut self,
+        name: &str,
+        is_folder: bool,
+        author: &str,
+        is_users_folder: impl Fn(&Path) -> bool,
+    ) -> Option<Vec<String>> {
         let parts = Vec::from_iter(name.split('/').filter(|part| *part != "."));
         if parts.is_empty() || parts.iter().any(|part| ["", ".."].contains(part)) {
             return None;
         }
         let (mut path, mut chosen) = (String::new(), Vec::new());
         for (index, part) in parts.iter().enumerate() {
-            let is_file = index + 1 == parts.len();
+            let is_file = index + 1 == parts.len() && !is_folder;
             let folder = path.trim_end_matches('/').as_ref();
             let shown =
                 if could_give_orders(folder, part, is_file, &is_users_folder) { "_" } else { "" };
@@ -50,7 +61,7 @@ impl OutputNames {
             path.extend([&*part, "/"]);
             chosen.push(part);
         }
-        self.files.insert(chosen.join("/"));
+        self.files.insert(if is_folder { path } else { chosen.join("/") });
         Some(chosen)
     }
 

@@ -19,9 +19,16 @@ def start(command: str, **options: Any) -> "subprocess.Popen[Any]":
     if not caller.get(snakemake.common.RULEFUNC_CONTEXT_MARKER):
         return subprocess.Popen(command, **options)
     files = {kind: list(map(str, caller[kind])) for kind in ("input", "output", "log")}
+    products = files["output"] + files["log"]
+    local = [path for path in files["input"] + products if Path(path).is_fifo() or Path(path).is_socket()]
+    local += [path for path in caller["input"] + caller["output"] if snakemake.io.is_flagged(path, "service")]
+    local += [path for path in products if Path(path).is_absolute() or ".." in Path(path).parts]
+    if local:
+        print(f"tidewater: rule {caller['rule']} runs on this machine, since no job can reach {local[0]}", file=sys.stderr)
+        return subprocess.Popen(command, **options)
     step = {"rule": caller["rule"], "shell": options.pop("executable", "/bin/sh"), "command": command}
     with tempfile.TemporaryFile("w+") as description:
-        json.dump(step | {"inputs": files["input"], "products": files["output"] + files["log"]}, description)
+        json.dump(step | {"inputs": files["input"], "products": products}, description)
         description.seek(0)
         options.update(shell=False, stdin=description)
         return subprocess.Popen([sys.executable, str(RUN_COMMAND)], **options)

@@ -1,6 +1,7 @@
 """Runs one rule's command as a job. The arguments of `run` come as JSON on standard input."""
 
 import filecmp
+import glob
 import json
 import os
 import re
@@ -17,11 +18,15 @@ SCRATCH_VARIABLES = ("TMPDIR", "TMP", "TEMPDIR", "TEMP")
 
 
 def run(rule: str, shell: str, command: str, inputs: list[str], products: list[str]) -> int:
-    # Rules often leave a script or a table undeclared. The job cannot append to such a file, and so cannot begin it anew.
+    # Rules often leave a script, a table or an index undeclared. The job cannot append to such a file, and so cannot begin it anew.
     words = set(re.findall(r"[^\s\"'`=<>|;&(),]+", command))
-    named = [word for word in words if os.path.isfile(word) and not (os.path.isabs(word) and is_the_systems(word))]
+    patterns = [word for word in words if "*" in word and word.strip("*")]
+    patterns += [f"{glob.escape(word)}.*" for word in words if os.path.basename(word) and (os.path.dirname(word) or os.path.isfile(word))]
+    paths = words.union(*map(glob.glob, patterns))
+    named = [path for path in paths if os.path.isfile(path) and os.access(path, os.R_OK) and not (os.path.isabs(path) and is_the_systems(path))]
     begun = list(filter(os.path.isfile, products))
     folders = {os.path.dirname(path) or "." for path in [".", *products]} | set(filter(os.path.isdir, products))
+    folders |= {os.path.dirname(word) for word in words if word[0] not in "/." and not os.path.lexists(word) and os.path.isdir(os.path.dirname(word))}
     preparation = f"mkdir -p -- {shlex.join(sorted(folders))} || exit; "
     # An edit that changes nothing makes these the job's own, to which it can add.
     preparation += f"sed -i '' -- {shlex.join(begun)} || exit; " if begun else ""
@@ -33,7 +38,7 @@ def run(rule: str, shell: str, command: str, inputs: list[str], products: list[s
     os.makedirs(".snakemake", exist_ok=True)
     fetched = Path(tempfile.mkdtemp(prefix="tidewater-", dir=".snakemake"), "files")
     status = run_with_all_it_needs(options, shell, preparation + command, fetched)
-    kept = [file for file in sorted(fetched.rglob("*")) if file.is_file() and not deliver(file, file.relative_to(fetched), products)]
+    kept = [file for file in sorted(fetched.rglob("*")) if not deliver(file, file.relative_to(fetched), products)]
     for file in kept:
         print(f"tidewater: rule {rule} would replace {file.relative_to(fetched)}, which is not its output or log; its version is {file}", file=sys.stderr)
     if not kept:
@@ -48,7 +53,7 @@ def run_with_all_it_needs(options: list[str], shell: str, command: str, fetched:
         with tempfile.TemporaryFile() as printed:
             words = ["tidewater", "run", *options, *(f"--with={path}" for path in added), f"--output-dir={fetched}", shell, "--", "-c", command]
             status, needed = attend(words, printed)
-            if status != 127 or needed <= added:
+            if status != 127 or needed <= added or any(path.endswith(".py") for path in needed):
                 printed.seek(0)
                 shutil.copyfileobj(printed, sys.stdout.buffer)
                 return status
@@ -78,11 +83,29 @@ def is_the_systems(path: str) -> bool:
 def deliver(file: Path, place: Path, products: list[str]) -> bool:
     """Moves the job's file to its place, unless that would spoil one that the rule has not declared."""
     is_declared = any(place.resolve().is_relative_to(Path(product).resolve()) for product in products)
-    if os.path.lexists(place) and not is_declared:
-        return place.is_file() and filecmp.cmp(file, place, shallow=False)
-    place.parent.mkdir(parents=True, exist_ok=True)
-    shutil.move(file, place)
+    is_link = file.is_symlink()
+    if file.is_dir() and not is_link:
+        place.mkdir(file.stat().st_mode, exist_ok=True)
+    elif not os.path.lexists(place):
+        shutil.move(file, place)
+    elif is_same(file, place):
+        if is_declared and not is_link and not place.is_symlink():
+            shutil.copymode(file, place)
+    elif not is_declared:
+        return False
+    elif is_link or place.is_symlink() or place.stat().st_nlink > 1:
+        place.unlink()
+        shutil.move(file, place)
+    else:
+        # The rule's Python may have it open.
+        shutil.copy(file, place)
     return True
+
+
+def is_same(file: Path, place: Path) -> bool:
+    if file.is_symlink():
+        return place.is_symlink() and os.readlink(file) == os.readlink(place)
+    return place.is_file() and filecmp.cmp(file, place, shallow=False)
 
 
 sys.exit(run(**json.load(sys.stdin)))

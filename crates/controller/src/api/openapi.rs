@@ -42,7 +42,7 @@ const ROUTES: &[(&str, &str, &str, &str)] = &[
     ("post /v1/jobs/{job}/resume", "-", "JobInfo", "Let a suspended job go on"),
     ("get /v1/jobs/{job}/log?offset&wait_s", "-", "bytes", "A page of output, in binary"),
     (
-        "get /v1/jobs/{job}/files?intact_tasks",
+        "get /v1/jobs/{job}/files?all&intact_tasks",
         "-",
         "[OutputFile]",
         "List the files that a job wrote",

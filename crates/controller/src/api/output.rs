@@ -41,6 +41,9 @@ pub struct Selection {
     /// Leaves out the tasks that have lost output, where it would fail.
     #[serde(default)]
     intact_tasks: bool,
+    /// An earlier client would take a link or a folder for a file.
+    #[serde(default)]
+    all: bool,
 }
 
 pub async fn log(
@@ -90,7 +93,7 @@ fn in_log(Record { thread, chunk, task }: Record) -> Option<LogRecord> {
 pub async fn files(
     caller: Caller,
     Path(job): Path<String>,
-    Query(Selection { intact_tasks }): Query<Selection>,
+    Query(Selection { intact_tasks, all }): Query<Selection>,
 ) -> Result<impl IntoResponse> {
     caller.begin_listing().await;
     let target @ JobRef { job, task } = caller.with_job(&job, |_, it| it).await?;
@@ -99,6 +102,9 @@ pub async fn files(
         false => caller.leader.list_files(target).await?,
     };
     let mut files = tokio::task::block_in_place(|| listing.list());
+    if all {
+        tokio::task::block_in_place(|| files.extend(listing.links_and_empty_folders()));
+    }
     files.retain(|file| task.is_none() || file.task == task);
     if intact_tasks {
         let mut tasks = BTreeSet::from_iter(files.iter().map(|file| file.task));

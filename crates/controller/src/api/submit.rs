@@ -278,6 +278,7 @@ fn specify(submit: Submit, program: Footprint, input_sizes: &[u64]) -> Result<Jo
         memory_cap_bytes,
         checkpoint_every,
         recovery,
+        publishes: submit.stores.output.is_some(),
         has_remote_inputs: !submit.stores.inputs.is_empty(),
     })
 }

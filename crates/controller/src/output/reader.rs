@@ -33,6 +33,14 @@ pub struct Files {
     pub published: crate::stores::names::PublishedNames,
     /// Those of its files and folders that are not the usual ones.
     modes: BTreeMap<Author, BTreeMap<String, u16>>,
+    others: BTreeMap<Author, BTreeMap<String, Other>>,
+}
+
+/// What a thread may leave beside files.
+enum Other {
+    EmptyFolder,
+    /// As much of its target as has come.
+    Link(Vec<u8>),
 }
 
 #[derive(Clone, Default)]
@@ -45,6 +53,7 @@ pub struct File {
     spans: SpanDecoder,
     /// Its length, if that was told ahead.
     whole_bytes: u64,
+    modified_ns: Option<i64>,
 }
 
 impl File {
@@ -146,8 +155,30 @@ impl Files {
         whole.map(|((author, name), file)| self.describe(*author, name, file)).collect()
     }
 
+    pub fn links_and_empty_folders(&self) -> impl Iterator<Item = OutputFile> {
+        let all =
+            self.others.iter().flat_map(|(author, left)| left.iter().map(move |it| (*author, it)));
+        all.filter_map(|(author, (name, other))| {
+            let about = self.describe(author, name, &File::default());
+            Some(match other {
+                Other::EmptyFolder => {
+                    let mode = self.mode(author, name).unwrap_or(OutputFile::USUAL_FOLDER_MODE);
+                    OutputFile { is_folder: true, mode, ..about }
+                }
+                Other::Link(target) => {
+                    let link = Some(String::from_utf8_lossy(target.strip_suffix(&[0])?).into());
+                    OutputFile { link, ..about }
+                }
+            })
+        })
+    }
+
+    fn mode(&self, author: Author, name: &str) -> Option<u16> {
+        Some(self.modes.get(&author)?.get(name)? & 0o777)
+    }
+
     pub fn describe(&self, author: Author, name: &str, file: &File) -> OutputFile {
-        let mode = |path: &str| Some(self.modes.get(&author)?.get(path)? & 0o777);
+        let mode = |path: &str| self.mode(author, path);
         let folders = name.match_indices('/').map(|(end, _)| mode(&name[..end]));
         OutputFile {
             task: author.0,
@@ -156,6 +187,9 @@ impl Files {
             bytes: file.bytes,
             mode: mode(name).unwrap_or(OutputFile::USUAL_MODE),
             folder_modes: folders.map(|it| it.unwrap_or(OutputFile::USUAL_FOLDER_MODE)).collect(),
+            modified_ns: file.modified_ns,
+            link: None,
+            is_folder: false,
         }
     }
 
@@ -215,7 +249,19 @@ impl Files {
                     self.files.entry((author, name)).or_default();
                 } else if let Stream::Mode(name, mode) = chunk.stream {
                     self.modes.entry(author).or_default().insert(name, mode);
+                } else if let Stream::Modified(name, ns) = chunk.stream {
+                    self.files.entry((author, name)).and_modify(|it| it.modified_ns = Some(ns));
+                } else if let Stream::EmptyFolder(name) = chunk.stream {
+                    self.others.entry(author).or_default().insert(name, Other::EmptyFolder);
+                } else if let Stream::Link(name) = chunk.stream {
+                    let link = self.others.entry(author).or_default().entry(name);
+                    if let Other::Link(target) = link.or_insert(Other::Link(Vec::new())) {
+                        target.extend(
+                            chunk.bytes.iter().take(Stream::LONGEST_NAME_BYTES + 1 - target.len()),
+                        );
+                    }
                 } else if chunk.stream == Stream::Restart {
+                    self.others.remove(&author);
                     self.modes.remove(&author);
                     let void = Vec::from_iter(self.written_by(author).map(|(key, _)| key.clone()));
                     void.iter().for_each(|key| _ = self.files.remove(key));

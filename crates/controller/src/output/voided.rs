@@ -18,6 +18,9 @@ impl Voided {
             Stream::File(_)
             | Stream::EmptyFile(_)
             | Stream::Mode(..)
+            | Stream::Modified(..)
+            | Stream::EmptyFolder(_)
+            | Stream::Link(_)
             | Stream::Spans(_)
             | Stream::Length(..) => *self.standing_bytes.entry(thread).or_default() += bytes,
             Stream::Restart => self.bytes += self.standing_bytes.remove(&thread).unwrap_or(0),

@@ -90,6 +90,8 @@ struct StoredSubmission {
     #[serde(default)]
     has_remote_inputs: bool,
     #[serde(default)]
+    publishes: bool,
+    #[serde(default)]
     storage_bytes: Option<u64>,
     #[serde(default)]
     reserved_bytes: u64,
@@ -124,6 +126,7 @@ impl From<Submission> for StoredSubmission {
             checkpoint_every,
             recovery,
             has_remote_inputs,
+            publishes,
         } = spec;
         Self {
             id,
@@ -138,6 +141,7 @@ impl From<Submission> for StoredSubmission {
             checkpoint_every,
             recovery,
             has_remote_inputs,
+            publishes,
             seed,
             cpu,
             birth_bytes,
@@ -174,6 +178,7 @@ impl From<StoredSubmission> for Submission {
             checkpoint_every,
             recovery,
             has_remote_inputs: stored.has_remote_inputs,
+            publishes: stored.publishes,
         };
         let StoredSubmission { id, tenant, seed, cpu, birth_bytes, home_bytes, behaviour, .. } =
             stored;

@@ -265,6 +265,15 @@ pub struct OutputFile {
     pub mode: u16,
     /// The same for each folder in its name, outermost first.
     pub folder_modes: Vec<u16>,
+    /// When it was last modified, in nanoseconds since 1970, if its thread said.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub modified_ns: Option<i64>,
+    /// It is a symbolic link that says this. Do not trust that either.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub link: Option<String>,
+    /// It is an empty folder.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_folder: bool,
 }
 
 impl OutputFile {

@@ -1,4 +1,4 @@
-//! The times of the files and folders that a thread changes. They are shown, but not delivered.
+//! The times of the files and folders that a thread changes.
 //!
 //! Reading the clock is logged. So a change gets its time only at the next call that does more than move
 //! bytes, which any call that could show it does.
@@ -27,6 +27,13 @@ pub(super) struct FileTimes {
 }
 
 impl FileTimes {
+    /// `None` if its last change has no time yet.
+    pub fn modified_ns(&self, node: &Node) -> Option<i64> {
+        let [_, [seconds, ns], _] =
+            *self.by_node.get(node).filter(|_| !self.untimed.contains(node))?;
+        (seconds as i64).checked_mul(SECOND_NS as i64)?.checked_add(ns as i64)
+    }
+
     pub fn forget(&mut self, node: &Node) {
         self.by_node.remove(node);
         self.untimed.remove(node);

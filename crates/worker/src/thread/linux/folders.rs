@@ -228,20 +228,6 @@ impl Thread {
         }
     }
 
-    pub(in crate::thread) fn explain_undelivered_link(&mut self) {
-        let mut links = self
-            .state
-            .process
-            .tree
-            .made
-            .iter()
-            .filter(|(_, node)| matches!(node, Node::Link { .. }));
-        if let Some(name) = links.find_map(|(path, _)| path.strip_prefix(JOB_FOLDER)) {
-            let text = format!("symbolic links, such as {name:?}, are not delivered");
-            self.notice_at_once("link", || text);
-        }
-    }
-
     /// A static program has no path but [`PROGRAM_PATH`], so there that link leads to itself.
     pub(super) fn readlink(&mut self, path: PathArg, into: u64, capacity: u64) -> Outcome {
         if capacity as i32 <= 0 && self.behaves_as(Behaviour::V2) {

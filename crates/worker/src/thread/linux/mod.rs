@@ -35,6 +35,7 @@ mod locks;
 mod machine;
 mod mapped_stores;
 mod mappings;
+mod metadata_delivery;
 mod modes;
 mod names;
 mod objects;

@@ -423,6 +423,7 @@ impl Thread {
                 let file = *file;
                 self.hand_over_chunks(file, &name, fx)?;
             }
+            self.hand_over_metadata(fx)?;
             let tree = &mut self.state.process.tree;
             tree.made.pop_first();
             (tree.handed_over_bytes, self.modes.is_handed_over) = (0, false);

@@ -35,6 +35,7 @@ impl Plan {
         let spec = JobSpec {
             recovery: Default::default(),
             has_remote_inputs: false,
+            publishes: false,
             name: "program".into(),
             program: Digest([0; 32]),
             args: args.iter().map(|arg| arg.to_string()).collect(),
@@ -334,7 +335,10 @@ impl Rig {
                     Stream::Stderr => seen.stderr.extend(new),
                     Stream::EmptyFile(name) => drop(seen.files.insert(name, Vec::new())),
                     Stream::File(name) => seen.files.entry(name).or_default().extend(new),
-                    Stream::Mode(..) => {}
+                    Stream::Mode(..)
+                    | Stream::Modified(..)
+                    | Stream::EmptyFolder(_)
+                    | Stream::Link(_) => {}
                     Stream::Spans(_) | Stream::Length(..) => panic!("no file is large here"),
                     Stream::Restart => panic!("no thread is stopped here"),
                 }

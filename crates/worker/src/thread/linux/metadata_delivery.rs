@@ -1,0 +1,46 @@
+//! Delivers what a thread leaves beside its files' bytes: their times, symbolic links and empty folders.
+
+use super::tree::{self, Node, delivered_name};
+use crate::input_tree::below;
+use crate::thread::{Outcome, Thread, ready};
+use tidewater_model::Behaviour;
+use tidewater_protocol::thread_io::Effects;
+use tidewater_protocol::wire::control::Stream;
+
+impl Thread {
+    /// For the first name that is left. It must be the last that is sent of it, since nothing notes that it has gone.
+    pub(super) fn hand_over_metadata(&mut self, fx: &mut Effects) -> Outcome<()> {
+        let made = &self.state.process.tree.made;
+        let first = made.first_key_value().filter(|_| self.behaves_as(Behaviour::V3));
+        let Some((path, node)) = first else { return Ok(()) };
+        let Some(name) = delivered_name(path, &self.program.files.inputs) else { return Ok(()) };
+        let (stream, text) = match (node, self.system.file_times.modified_ns(node)) {
+            (Node::Written(_), Some(ns)) => (Stream::Modified(name, ns), ""),
+            (Node::Link { target, .. }, _) => (Stream::Link(name), &target[..]),
+            (Node::Folder(_), _) if below(made, &format!("{path}/")).next().is_none() => {
+                (Stream::EmptyFolder(name), "")
+            }
+            _ => return Ok(()),
+        };
+        ready(self.io.try_write(&stream, format!("{text}\0").as_bytes(), fx)).map(drop)
+    }
+
+    pub(in crate::thread) fn explain_undelivered_link(&mut self) {
+        let (made, inputs) = (&self.state.process.tree.made, &self.program.files.inputs);
+        let text = made.iter().find_map(|(path, node)| {
+            let Node::Link { target, .. } = node else { return None };
+            let (name, end) = (delivered_name(path, inputs)?, tree::join(&tree::join(path, ".."), target));
+            if !self.behaves_as(Behaviour::V3) {
+                Some(format!("symbolic links, such as {name:?}, are not delivered"))
+            } else if self.program.job.spec.publishes {
+                Some(format!("symbolic links, such as {name:?}, are not published; `tidewater fetch` gets them"))
+            } else {
+                let is_lost = made.contains_key(&end) && delivered_name(&end, inputs).is_none();
+                is_lost.then(|| format!("the link {name:?} leads to {end:?}, which is scratch, and is not delivered"))
+            }
+        });
+        if let Some(text) = text {
+            self.notice("link", || text);
+        }
+    }
+}
