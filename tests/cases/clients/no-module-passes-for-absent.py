@@ -10,7 +10,8 @@ write({"editable.pth": f"{PROJECT}/source\n", "lazy.py": "def get():\n    import
 write(dict.fromkeys(["source/edited.py", "relative/near.py", "beside.py", "extra/added.py"], "X = 1") | {"json.py": "raise SystemExit(3)"})
 os.environ.update(PYTHONPATH="relative", PATH=f"{venv}/bin:{os.environ['PATH']}")
 WAYS = ["from edited import X", "from near import X", "from beside import X", "import lazy; X = lazy.get()",
-        "import importlib; X = importlib.import_module('late').X", "import sys; sys.path.append('extra'); from added import X"]
+        "import importlib; X = importlib.import_module('late').X", "import sys; sys.path.append('extra'); from added import X",
+        "import zoneinfo; zoneinfo.ZoneInfo('Europe/Paris'); X = 1"]
 
 
 def run(way):

@@ -22,6 +22,7 @@ import itertools
 import json
 import re
 import site
+import sysconfig
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -247,6 +248,12 @@ class Search:
                 for file in modules_of(path):
                     self.add_own_file(file, folder)
 
+    def add_time_zones(self) -> None:
+        """These modules read the system's, and dateutil takes a zone that it cannot find for none."""
+        if "zoneinfo" in self.levels or any(path.name in ("dateutil", "pytz") for path in self.shipped):
+            folder = (sysconfig.get_config_var("TZPATH") or "/usr/share/zoneinfo").split(":")[0]
+            self.shipped.update(path for path in entries(Path(folder)) if path.name not in ("localtime", "posix", "right") and path.exists())
+
     def add_loaded(self) -> None:
         """Ships what `.pth` files, `sitecustomize` and finders have imported here, as they will in the job."""
         for name, module in list(sys.modules.items()):
@@ -276,6 +283,7 @@ def answer(script: str | None, sources: list[str], stdin: str | None, arguments:
         if folder.is_absolute() and not main.is_absolute():
             variables["PYTHONPATH"] = ":".join(filter(None, [str(folder), variables.get("PYTHONPATH")]))
     search.add_loaded()
+    search.add_time_zones()
     withheld = (path for folder in search.path if folder.is_absolute() for path in first_files(folder))
     paths = {"shipped": search.shipped, "compiled": (path for path in search.compiled if not path.is_absolute()), "withheld": withheld}
     return {"variables": variables, **{key: sorted(map(str, value)) for key, value in paths.items()}}
