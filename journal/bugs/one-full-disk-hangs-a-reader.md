@@ -8,6 +8,6 @@
 
 **Fix.** A cache reserves one slot when it is made. If the disk has no room even then, that slot is in memory.
 
-**Test.** `tests/cases/clients/one-full-disk-hangs-a-reader.py`.
+**Test.** `tests/cases/clients/one-full-disk-hangs-a-reader.py` and `tests/cases/connectors/reader-starts-on-a-full-disk.py`.
 
 **Cost.** Up to 4 MiB of disk for each job, or of memory that is not counted. Reading through one slot is slow.

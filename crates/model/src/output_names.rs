@@ -21,9 +21,14 @@ const ZARR_FILES: [&str; 4] = [".zarray", ".zattrs", ".zgroup", ".zmetadata"];
 pub struct OutputNames {
     /// A folder is known by the files in it, so a deep one costs no more than their names.
     files: BTreeSet<String>,
+    ignores_case: bool,
 }
 
 impl OutputNames {
+    pub fn new(ignores_case: bool) -> Self {
+        Self { ignores_case, ..Self::default() }
+    }
+
     /// The parts of a file's path. One that is taken becomes `NAME.AUTHOR`. Returns `None` if the
     /// name leads out of the folder.
     pub fn choose(
@@ -55,19 +60,23 @@ impl OutputNames {
                 if could_give_orders(folder, part, is_file, &is_users_folder) { "_" } else { "" };
             let mut part =
                 with_suffix(&format!("{shown}{part}").replace(char::is_control, "_"), "");
-            while self.is_taken(&[&*path, &part].concat(), is_file) {
+            while self.is_taken(&self.key([&*path, &part].concat()), is_file) {
                 part = with_suffix(&part, &format!(".{author}"));
             }
             path.extend([&*part, "/"]);
             chosen.push(part);
         }
-        self.files.insert(if is_folder { path } else { chosen.join("/") });
+        self.files.insert(self.key(if is_folder { path } else { chosen.join("/") }));
         Some(chosen)
     }
 
     /// Notes a file that had to go elsewhere than was chosen.
     pub fn take(&mut self, path: &Path) {
-        self.files.insert(path.to_string_lossy().into());
+        self.files.insert(self.key(path.to_string_lossy().into()));
+    }
+
+    fn key(&self, path: String) -> String {
+        if self.ignores_case { path.to_lowercase() } else { path }
     }
 
     fn is_taken(&self, path: &str, for_file: bool) -> bool {

@@ -1,7 +1,9 @@
 /* One machine's mount of the folder $BACKING, through FUSE. With $HAS_ATTRIBUTES it has extended attributes,
- * as NFS 4.2 does. With $HAS_WHOLE_SECONDS its times are those of sshfs. Like NFS, it takes no flags for a rename. */
+ * as NFS 4.2 does. With $HAS_WHOLE_SECONDS its times are those of sshfs. Like NFS, it takes no flags for a rename.
+ * With $IGNORES_CASE or $SYNCS_NO_FOLDERS it is like some SMB shares. */
 #define FUSE_USE_VERSION 31
 #define _GNU_SOURCE
+#include <ctype.h>
 #include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -13,7 +15,12 @@
 
 typedef struct fuse_file_info Open;
 
-static const char *at(const char *path) { return path[1] ? path + 1 : "."; }
+static const char *at(const char *path) {
+    for (char *letter = (char *)path; getenv("IGNORES_CASE") && *letter; letter++) *letter = tolower(*letter);
+    return path[1] ? path + 1 : ".";
+}
+
+static int refuse_sync(const char *path, int only_data, Open *folder) { return -EINVAL; }
 static int result(long returned) { return returned < 0 ? -errno : returned; }
 static int on_mkdir(const char *path, mode_t mode) { return result(mkdir(at(path), mode)); }
 static int on_remove(const char *path) { return result(remove(at(path))); }
@@ -58,5 +65,6 @@ int main(int count, char **words) {
         .readdir = on_readdir,
     };
     if (getenv("HAS_ATTRIBUTES")) calls.getxattr = on_getxattr, calls.setxattr = on_setxattr;
+    if (getenv("SYNCS_NO_FOLDERS")) calls.fsyncdir = refuse_sync;
     return fuse_main(count, words, &calls, 0);
 }

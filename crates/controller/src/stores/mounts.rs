@@ -92,6 +92,22 @@ impl StoreClient<'_> {
         self.for_writer(writer)
     }
 
+    pub(super) async fn ignores_case(&self, folder: &Url) -> Result<bool> {
+        let Some(writer) = self.writer.as_ref().filter(|_| folder.bucket().is_none()) else {
+            return Ok(false);
+        };
+        let [lower, upper] = ["case", "CASE"].map(|it| {
+            self.for_writer(Writer { tag: format!("{}-{it}", writer.tag), ..writer.clone() })
+        });
+        lower.call(folder, StoreOp::Prepare).await?;
+        let seen = upper.call(folder, StoreOp::Witness).await;
+        lower.call(folder, StoreOp::CleanUp).await?;
+        match seen {
+            Err(StoreError::Missing(_)) => Ok(false),
+            seen => seen.and(Ok(true)),
+        }
+    }
+
     async fn probe(&self, node: &str, folder: &Url, former: &[String]) -> Result<StoreReply> {
         if !former.is_empty() {
             let check = StoreOp::CheckMoved { from: former.into() };

@@ -65,9 +65,12 @@ impl Publisher<'_> {
     /// Keeps the files from giving orders in the user's own folders.
     pub(super) async fn guard_names(&self, files: &[Wish]) -> Result<Vec<Name>> {
         let (mut is_users, mut names) = (BTreeMap::new(), Vec::new());
+        let ignores_case = tokio::task::block_in_place(|| differ_only_in_case(files))
+            && self.client.ignores_case(self.folder).await?;
         for _ in 0..MOST_ROUNDS {
             let unknown;
-            (names, unknown) = tokio::task::block_in_place(|| self.guard_with(files, &is_users));
+            (names, unknown) =
+                tokio::task::block_in_place(|| self.guard_with(files, &is_users, ignores_case));
             if unknown.is_empty() {
                 break;
             }
@@ -84,9 +87,10 @@ impl Publisher<'_> {
         &self,
         files: &[Wish],
         known: &BTreeMap<String, bool>,
+        ignores_case: bool,
     ) -> (Vec<Name>, BTreeSet<String>) {
         let (mut alone, mut among_tasks, mut unknown) =
-            (OutputNames::default(), OutputNames::default(), BTreeSet::new());
+            (OutputNames::new(ignores_case), OutputNames::new(ignores_case), BTreeSet::new());
         // S3 has no folders, and no shell looks there. 8d25f939 guarded none, and its jobs keep to that.
         let guards_folders = self.folder.bucket().is_none()
             && !self.client.leader.decide_at_once(|state| state.predates_marks(self.job));
@@ -200,4 +204,11 @@ impl Publisher<'_> {
         }
         Ok(owner)
     }
+}
+
+/// Whether any two of their names do.
+fn differ_only_in_case(files: &[Wish]) -> bool {
+    let mut spellings = BTreeMap::new();
+    let mut names = files.iter().flat_map(|wish| [&wish.own, &wish.among_tasks]);
+    names.any(|name| *spellings.entry(name.to_lowercase()).or_insert(name) != name)
 }
