@@ -132,10 +132,13 @@ impl InputFiles {
 }
 
 fn name_local(given: &Path) -> Result<Named, Error> {
+    let typed = join(JOB_FOLDER, given);
+    // No walk of the job's folder comes to `../x`.
+    let is_on_the_way = typed.starts_with(JOB_FOLDER) || Path::new(JOB_FOLDER).starts_with(&typed);
     Ok(Named {
         source: join("/", &path::absolute(given).map_err(Error::file(given))?),
-        typed: join(JOB_FOLDER, given),
-        is_relative: given.is_relative(),
+        typed,
+        is_relative: given.is_relative() && is_on_the_way,
         base: Some(base_name(given)?),
     })
 }

@@ -43,7 +43,7 @@ pub struct Manifest {
     /// Of the folders that were shipped whole.
     #[serde(default)]
     pub folder_attributes: BTreeMap<String, Attributes>,
-    /// A script lies in a scratch folder itself, where what it writes beside itself cannot be told from scratch.
+    /// A script or an input lies in a scratch folder itself, so what is written beside it cannot be told from scratch.
     #[serde(default)]
     pub delivers_scratch: bool,
 }

@@ -40,7 +40,15 @@ impl InputTree {
             BTreeMap::from_iter(sent.by_name.iter().map(|(name, it)| (path(name), *it)));
         for (names, is_listed) in [(sent.aliases, true), (sent.second_names, false)] {
             for (other, name) in names.iter().map(|(other, name)| (path(other), path(name))) {
-                let copies = under_another_name(&first, &name, &other);
+                let mut copies = under_another_name(&first, &name, &other);
+                for (path, copy) in &mut copies {
+                    // From its other place, it could lead elsewhere.
+                    if let Given::Link(target) = copy
+                        && (*path == other || target.contains(".."))
+                    {
+                        *target = format!("{name}{}", &path[other.len()..]);
+                    }
+                }
                 if is_listed { &mut first } else { &mut second }.extend(copies);
                 folders.extend(under_another_name(&folders, &name, &other));
             }

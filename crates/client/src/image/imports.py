@@ -32,6 +32,8 @@ SUFFIXES = tuple(importlib.machinery.all_suffixes())
 DYNAMIC = ("import_module", "__import__", "find_spec", "run_module", "import_optional_dependency")
 NAMED_IN_A_CALL = re.compile(rf"""(?:{"|".join(DYNAMIC)})\(\s*["'](\w+)""")
 FUNCTION = re.compile(r"^([ \t]*)def .*\n(?:\1[ \t)].*\n|\n)*", re.MULTILINE)
+# These hold no modules, but their `lib` and `bin` would pass for packages.
+SYSTEM_FOLDERS = set(map(Path, ["/", "//", "/usr", "/usr/local", "/var"]))
 LONGEST_READ_BYTES = 16 << 20
 SMALL_PACKAGE_BYTES = 1 << 20
 DEEPEST_NAMESPACE = 3
@@ -234,17 +236,19 @@ class Search:
         strings = set(re.findall(r"""["']([\w./-]+)["']""", text))
         if "sys.path" in text:
             starts = [folder, folder / "..", Path()]
-            folders += filter(os.path.isdir, {Path(os.path.normpath(start / string)) for start in starts for string in {".", *strings}})
+            folders += filter(os.path.isdir, {Path(os.path.normpath(start / string)) for start in starts for string in {".", *strings}} - SYSTEM_FOLDERS)
         if any(call in text for call in DYNAMIC):
-            names |= {string.partition(".")[0] for string in strings}
-            names |= {re.split(r"\W", str(path.relative_to(folder)))[0] for path in first_files(folder, DEEPEST_NAMESPACE)}
+            guesses = {string.partition(".")[0] for string in strings}
+            guesses |= {re.split(r"\W", str(path.relative_to(folder)))[0] for path in first_files(folder, DEEPEST_NAMESPACE)}
+            self.add_own_names(set(filter(str.isidentifier, guesses)), folders, are_guesses=True)
         self.add_own_names(set(filter(str.isidentifier, names)), folders)
 
-    def add_own_names(self, names: set[str], folders: list[Path]) -> None:
+    def add_own_names(self, names: set[str], folders: list[Path], are_guesses: bool = False) -> None:
         self.add_installed(names)
         for folder in folders:
             for path in (path for name in names for path in candidates(name, folder)):
-                self.shipped.add(path)
+                may_be_results = are_guesses and not os.path.isfile(path / "__init__.py")
+                self.shipped.update(modules_of(path) if may_be_results else [path])
                 for file in modules_of(path):
                     self.add_own_file(file, folder)
 

@@ -8,6 +8,7 @@ mod locales;
 mod python;
 mod tree;
 
+use crate::input_names::{JOB_FOLDER, join};
 use crate::{Error, Launch};
 use builder::Builder;
 use executable::Executable;
@@ -49,7 +50,10 @@ pub fn gather(launch: &Launch) -> Result<(PathBuf, Option<Image>), Error> {
     let command = builder.commands.find(&launch.program)?;
     let mut env = Variables::from_iter(launch.env.clone());
     let mut data = locales::named_by(&env);
-    let is_alone = launch.with.is_empty()
+    let has_input_in_scratch =
+        launch.inputs.iter().any(|it| is_in_scratch(&join(JOB_FOLDER, it)) && it.is_file());
+    let is_alone = !has_input_in_scratch
+        && launch.with.is_empty()
         && launch.images.is_empty()
         && data.is_empty()
         && !launch.find_commands;
@@ -116,20 +120,19 @@ pub fn gather(launch: &Launch) -> Result<(PathBuf, Option<Image>), Error> {
     let is_by_name = commands::is_bare(&launch.program);
     manifest.first_argument = text(if is_by_name { &launch.program } else { &command })?.into();
     manifest.delivers_scratch =
-        others.values().chain(&launch.inputs).any(|it| is_script_in_scratch(it));
+        has_input_in_scratch || others.values().any(|it| is_in_scratch(it) && is_script(it));
     manifest.libraries = libraries as u32;
     let (inputs, env) = (Vec::from_iter(inputs), Vec::from_iter(env));
     Ok((program, Some(Image { manifest, folders, others, inputs, has_fixed_programs, env })))
 }
 
-fn is_script_in_scratch(path: &Path) -> bool {
-    let is_script = || {
-        path.extension().is_some_and(|it| SCRIPT_EXTENSIONS.iter().any(|known| it == *known))
-            || matches!(Executable::read(path), Ok(Executable::Script { .. }))
-    };
+fn is_in_scratch(path: &Path) -> bool {
     SCRATCH_FOLDERS.iter().any(|it| path.parent() == Some(it.as_ref()))
-        && path.is_file()
-        && is_script()
+}
+
+fn is_script(path: &Path) -> bool {
+    path.extension().is_some_and(|it| SCRIPT_EXTENSIONS.iter().any(|known| it == *known))
+        || matches!(Executable::read(path), Ok(Executable::Script { .. }))
 }
 
 /// Appends the folders that a search path lacks.

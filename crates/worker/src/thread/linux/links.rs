@@ -106,7 +106,7 @@ impl Thread {
         let (path, _) = self.resolve_name(path)?;
         let is_free =
             self.state.process.tree.is_only_a_second_name(&path, &self.program.files.inputs);
-        if self.find(&path).is_ok() && !is_free {
+        if self.find(&path).is_ok_and(|it| !is_free || matches!(it, Node::Folder(_))) {
             return fail(libc::EEXIST);
         }
         self.check_can_make(&path, fx).and(Ok(path))

@@ -216,7 +216,7 @@ impl Tree {
     pub fn list(&self, folder: &str, inputs: &Inputs) -> BTreeSet<String> {
         let prefix = format!("{}/", folder.trim_end_matches('/'));
         let shows_second_names =
-            !prefix.starts_with(JOB_FOLDER) || self.is_only_a_second_name(folder, inputs);
+            !prefix.starts_with(JOB_FOLDER) || inputs.tree.is_only_a_second_name(folder);
         self.below(&prefix, inputs, shows_second_names)
             .filter_map(|rest| rest.split('/').next().filter(|name| !name.is_empty()))
             .chain(inputs.image.iter().flat_map(|image| image.names_in(folder)))
@@ -229,9 +229,11 @@ impl Tree {
             .collect()
     }
 
-    /// Such a name is free for whatever the thread makes.
+    /// Such a name is not listed. If it is a file's, it is free for whatever the thread makes.
     pub fn is_only_a_second_name(&self, path: &str, inputs: &Inputs) -> bool {
-        !self.made.contains_key(path) && inputs.tree.is_only_a_second_name(path)
+        inputs.tree.is_only_a_second_name(path)
+            && !self.made.contains_key(path)
+            && below(&self.made, &format!("{path}/")).next().is_none()
     }
 
     /// What follows `prefix` in each path that starts with it.
