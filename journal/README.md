@@ -157,6 +157,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A crash lost files that fitted in no checkpoint](bugs/crash-loses-files-that-fit-in-no-checkpoint.md)
 - [A crash made a pthread repeat all its short sleeps](bugs/pthread-repeats-its-sleeps.md)
 - [A crash shuffled the values of a channel that joins had put in order](bugs/crash-reorders-a-channel.md)
+- [A crash takes a stopped rank's last line](bugs/crash-takes-a-stopped-ranks-last-line.md)
 - [A crash while files were delivered made them pass the limit on storage](bugs/redelivery-takes-the-storage.md)
 - [A deep path got an honest worker killed](bugs/deep-path-kills-the-worker.md)
 - [A deleted file failed its job, or another of its tenant](bugs/deleted-file-fails-the-job.md)
