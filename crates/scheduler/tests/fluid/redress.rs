@@ -76,3 +76,33 @@ fn a_borrower_stays_packed_under_a_new_leader() {
     assert_settles("a borrower and a new leader", &mut world, 20.0);
     assert_eq!(world.nodes_of(borrower), packed);
 }
+
+#[test]
+fn a_borrower_that_was_once_made_good_still_grows_back_evenly() {
+    let mut world = cluster(&[1.0; 8], &[1.0, 3.0]);
+    let borrower = world.submit(0, 400, MB, Habit::Busy);
+    world.run(10.0);
+    // All but one of its nodes now have only threads that sleep, until some of that one's join them.
+    let resting = Vec::from_iter(world.nodes_of(borrower).into_iter().skip(1));
+    let set_work = |world: &mut World, node: usize, work: f64| {
+        let threads = world.nodes[node].workers.get_mut(&borrower).map(|it| &mut it.threads);
+        threads.into_iter().flatten().for_each(|thread| thread.work = work);
+    };
+    resting.iter().for_each(|node| set_work(&mut world, node.0 as usize, 0.0));
+    let before = world.threads_moved[0];
+    world.run(15.0);
+    assert!(world.threads_moved[0] > before);
+    (0..8).for_each(|node| set_work(&mut world, node, 1.0));
+    world.run(5.0);
+
+    let owner = world.submit(1, 100, MB, Habit::Busy);
+    world.run(10.0);
+    world.cancel(owner);
+    world.run(10.0);
+    // Some threads have gone to a quicker node than they were sent to, as real ones may.
+    for thread in world.nodes[7].workers.get_mut(&borrower).unwrap().threads.split_off(25) {
+        world.admit_to(0, borrower, thread);
+    }
+    world.run(20.0);
+    assert!(world.counts(borrower).iter().all(|&it| it >= 40), "\n{}", world.picture());
+}
