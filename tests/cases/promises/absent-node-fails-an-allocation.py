@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""A job that fits the cluster must not be refused memory because one node takes 75 s to reboot. It must wait for that node.
+"""A job that fits the cluster must not be refused memory because one node takes 75 s to reboot. It must wait for that node, and say so,
+though after a minute its ranks may take turns in memory instead.
 
 Three ranks each want 300 MiB, and each of three nodes has room for one of them. An argument gives another time for the reboot.
 """
@@ -13,8 +14,9 @@ with Cluster(nodes=3, memory="600MiB") as cluster:
     if not until(lambda: cluster.call("logs", job)[1].count("started") == 3, 4):
         cannot_tell("the job did not start in time")
     cluster.kill("node2")
-    cluster.call("wait", job, limit=down_s)
+    cluster.call("wait", job, limit=min(down_s, 50))
     listed = cluster.call("jobs")[1]
+    cluster.call("wait", job, limit=max(down_s - 50, 1))
     cluster.start("node2")
     status = cluster.call("wait", job, limit=60)[0]
     _, out, err = cluster.call("logs", job)
