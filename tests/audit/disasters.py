@@ -487,6 +487,9 @@ def forget_the_last_copy(cluster):
         expect("no machine may be lost", client.call("health")[0] == 1)
         forgotten = [name for name in cluster.nodes if client.call("forget", name)[0] == 0]
         expect("some node is refused", len(forgotten) <= 2, forgotten)
+        if not forgotten:
+            forgotten = [next(iter(cluster.nodes))]
+            expect("one goes by force", client.call("forget", "--force", forgotten[0])[0] == 0)
         for name in forgotten:
             cluster.wipe(name)
         cluster.start(*cluster.nodes)

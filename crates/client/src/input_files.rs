@@ -192,6 +192,15 @@ mod tests {
     }
 
     #[test]
+    fn a_bucket_goes_by_its_name_and_no_key_takes_a_files_path() {
+        let url = |it: &str| name_remote(&it.parse().unwrap());
+        assert_eq!(input_names::choose(&[url("s3://d/")]).unwrap()[0].listed, Path::new("/job/d"));
+        let both = [name_local("src/lib.rs".as_ref()).unwrap(), url("s3://bucket/src/lib.rs")];
+        let error = input_names::choose(&both).err().unwrap().to_string();
+        assert!(error.contains("would both be `src/lib.rs`"), "{error}");
+    }
+
+    #[test]
     fn two_folders_with_one_base_name_are_not_merged() {
         let root = tempfile::tempdir().unwrap();
         for folder in ["old", "new"] {

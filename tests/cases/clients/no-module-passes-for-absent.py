@@ -7,11 +7,12 @@ from rig import Cluster, verdict
 
 venv, packages = make_venv()
 write({"editable.pth": f"{PROJECT}/source\n", "lazy.py": "def get():\n    import late\n    return late.X\n", "late.py": "X = 1", "computed.py": "X = 1"}, packages)
+write({"pkg/__init__.py": '"""\nimport computed\n"""\nfrom .computed import X\n', "pkg/computed.py": "X = 1", "pkg/x.py": "X = 1"}, packages)
 write(dict.fromkeys(["source/edited.py", "relative/near.py", "beside.py", "extra/added.py"], "X = 1") | {"json.py": "raise SystemExit(3)"})
 os.environ.update(PYTHONPATH="relative", PATH=f"{venv}/bin:{os.environ['PATH']}")
 WAYS = ["from edited import X", "from near import X", "from beside import X", "import lazy; X = lazy.get()",
         "import importlib; X = importlib.import_module('late').X", "import sys; sys.path.append('extra'); from added import X",
-        "import zoneinfo; zoneinfo.ZoneInfo('Europe/Paris'); X = 1"]
+        "import pkg.x as y, late; X = y.X * late.X", "from pkg.x import X", "import zoneinfo; zoneinfo.ZoneInfo('Europe/Paris'); X = 1"]
 
 
 def run(way):
@@ -21,8 +22,8 @@ def run(way):
 with Cluster(nodes=2, cpus=1) as cluster:
     wrong = {way: got for way in WAYS if (got := run(way))[:2] != (0, "1\n")}
     for words in (["python3", "--", "-c", "import late; from edited import X; print(X)"],
-                  ["--with=python3", "bash", "--", "-ec", "python3 -c 'import late'; python3 -m edited; echo 1"]):
+                  ["--with=python3", "bash", "--", "-ec", "python3 -c 'import late'; python3 -m edited; python3 -m pkg.x; echo 1"]):
         if (got := cluster.call("run", *words, cwd=PROJECT))[:2] != (0, "1\n"):
             wrong[words[-1]] = got
-    status, out, err = run("X = __import__('COMPUTED'.lower()).X")
+    status, out, err = run("import pkg; X = __import__('COMPUTED'.lower()).X")
 verdict(not wrong and (status, out) == (127, "") and "computed.py" in err, f"these went wrong: {wrong}; a computed name gave {status, out, err}")

@@ -13,7 +13,7 @@ from operator_rig import (
     nodes_with_volumes,
     wait_until_up,
 )
-from rig import Cluster, cannot_tell, verdict
+from rig import Cluster, cannot_tell, until, verdict
 
 MIB = 64
 with Cluster(nodes=4) as cluster:
@@ -28,6 +28,8 @@ with Cluster(nodes=4) as cluster:
             (cluster.folder / other).rename(cluster.folder / one)
             (cluster.folder / "between").rename(cluster.folder / other)
         cluster.start(*cluster.nodes)
+        if seconds == 25 and not CONTROL:
+            until(lambda: all("is the folder of" in cluster.log(it) for it in others), 30) or cannot_tell("the nodes did not try to join")
         time.sleep(seconds)
         print("the folders with volumes:", nodes_with_volumes(cluster))
     wait_until_up(cluster, *cluster.nodes)

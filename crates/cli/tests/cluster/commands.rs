@@ -107,7 +107,7 @@ fn an_interrupt_cancels_a_run_but_only_detaches_a_follower() {
     let ran = run.finish();
     // It dies of the signal, or else a script would go on.
     assert!(
-        ran.status.is_none() && String::from_utf8_lossy(&ran.stderr).contains("cancel"),
+        ran.signal == Some(2) && String::from_utf8_lossy(&ran.stderr).contains("cancel"),
         "{ran:?}"
     );
     assert_eq!(cluster.client().job(job).unwrap().state, JobState::Cancelled);

@@ -65,7 +65,8 @@ impl Running {
     #[track_caller]
     pub fn finish(&mut self) -> Ran {
         let status = eventually("the command ends", || self.child.try_wait().unwrap());
-        Ran { status: status.code(), stdout: self.stdout(), stderr: self.stderr() }
+        let signal = std::os::unix::process::ExitStatusExt::signal(&status);
+        Ran { status: status.code(), signal, stdout: self.stdout(), stderr: self.stderr() }
     }
 }
 
@@ -81,6 +82,7 @@ impl Drop for Running {
 pub struct Ran {
     /// `None` if a signal ended it.
     pub status: Option<i32>,
+    pub signal: Option<i32>,
     pub stdout: Vec<u8>,
     pub stderr: Vec<u8>,
 }
