@@ -331,3 +331,15 @@ fn a_coupled_job_is_split_only_if_one_node_falls_well_short_of_it() {
         assert_eq!(world.nodes_of(job).len() > 1, is_split, "at {delivers}\n{}", world.picture());
     }
 }
+
+#[test]
+fn a_pinned_thread_that_would_free_next_to_nothing_stays_on_a_cramped_node() {
+    let mut world = World::new((0..2).map(|id| Node::new(id, 1.0, 600 * MB)), &[1.0]);
+    world.set_draining(1, true);
+    let mut submit = |bytes| world.submit_sized(0, 1, |_| bytes, Habit::Asleep, CpuNeed::Level(1));
+    let (small, _) = (submit(MB).unwrap(), submit(700 * MB));
+    world.planner.pin(world.now, small);
+    world.set_draining(1, false);
+    world.run(5.0);
+    assert!(world.issued.iter().all(|it| it.order.job != small), "{:?}", world.issued);
+}

@@ -75,10 +75,14 @@ fn refuge(layout: &Layout, index: usize, fullness: f64) -> Option<(usize, u64)> 
     Some((to, room(to)))
 }
 
-/// A node that only seems full, as it does while threads arrive, is no reason to overrule a user.
+/// A node that only seems full, as it does while threads arrive, is no reason to overrule a user. Nor are
+/// threads whose leaving would free next to nothing.
 fn evictable(layout: &Layout, site: usize) -> Vec<usize> {
     let must = layout.survey.sites[site].is_cramped && layout.fullness(site) > 1.0;
-    layout.staying(site).filter(|&lot| must || layout.may_move(lot)).collect()
+    let least_bytes = TOLERANCE / 10.0 * layout.survey.sites[site].memory_bytes;
+    let helps =
+        |lot: usize| layout.each[lot].bytes * layout.survey.lots[lot].threads as f64 >= least_bytes;
+    layout.staying(site).filter(|&lot| (must && helps(lot)) || layout.may_move(lot)).collect()
 }
 
 /// Moves threads to where they fit, until the site is no fuller than this.
