@@ -29,6 +29,7 @@ for wrapper in [], WITHOUT_USERFAULTFD:
             # A node that has found damage doubts all its files, so each kind needs new nodes.
             cluster = Cluster(nodes=2)
             cluster.wrappers = dict.fromkeys(cluster.nodes, wrapper)
+            cluster.workers_may_crash = victim == program  # A worker cannot start on a program that is cut short.
             with cluster:
                 first = cluster.call("run", "--input", data, program)
                 copies = [it for it in cluster.folder.glob("node*/blobs/**/*") if it.is_file() and it.read_bytes()[:4] == victim.read_bytes()[:4]]
