@@ -11,3 +11,6 @@
 **Test.** `tests/cases/clients/late-undrain-undoes-a-finished-drain.py`, and a second tester's four `tests/cases/requests/late-*.py`.
 
 **Cost.** After a failover, a connection that was kept open costs one more attempt. Other clients are guarded only if they send the header.
+
+**Elsewhere.** An independent tester of the API showed the same on seven other routes, one of which replaced a published result. The fix covers them. Their cases are in
+`tests/cases/requests`: `late-copies-undo-suspend-and-resume.py`, `late-copies-undo-tenant-commands.py`, `late-submission-runs-a-removed-job-again.py` and `late-submission-starts-a-refused-job.py`.

@@ -1,0 +1,13 @@
+# One busy thread stalled a coupled job of large ranks
+
+**How it showed.** A lone thread was sent from node to node, and took nearly all of each. Six ranks of 450 MiB waited for those beside it, and were 77% short.
+
+**Found by.** An independent tester of fair shares.
+
+**Cause.** Moves were priced as if an overloaded node were divided in proportion. The weights give a tenant within its share nearly all of it.
+
+**Fix.** [The last rule](../redress.md) predicts what the weights will give. That page has two more causes that showed on the way.
+
+**Test.** `tests/cases/shares/lone-thread-stalls-a-coupled-job.py`, and `a_coupled_job_leaves_the_node_that_a_lone_thread_takes`.
+
+**Cost.** The job pauses while two ranks cross. It then still loses about 6% at its barriers, and 12% on a busy host, even in the control.
