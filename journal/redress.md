@@ -47,3 +47,19 @@ Random loads, whose jobs come and go, gain nothing. These are seeds 7000 to 7099
 Five of the misses were looked into. In three, short jobs and children crowd the few large nodes or start on small ones, and end before a move could help.
 In one a thread that naps for 1.8 s lies on too small a node, and in one three threads of 270 MiB share a link to a node that has returned.
 The largest errors are those of a light tenant that takes what such jobs leave.
+
+## The spike
+
+`cargo xtask bench spike` ran on 32 cores, with 8d25f939 and the new build in turn. The new build has many other fixes too. In the fifth pair the host was busy, and both missed P4.
+
+| | 8d25f939 | 3d074238, then 91769c37 for the last three |
+|---|---|---|
+| `net_handover_s` | 1.77, 1.82, 1.92, 1.87, never, 1.88 | 1.87, 8.8, 1.77, 44, 52, 1.72 |
+| `regrow_s` | 2.08, 1.97, 2.02, 2.11, 8.9, 2.02 | never, 1.96, 1.77, 1.93, 11, 5.9 |
+| `net_error` | 0.076, 0.055, 0.079, 0.055, 0.246, 0.058 | 0.073, 0.060, 0.049, 0.067, 0.099, 0.060 |
+| `moves_per_thread` | 1.09, 1.13, 1.09, 1.10, 1.12, 1.08 | 1.07, 1.09, 1.08, 1.10, 1.12, 1.16 |
+
+In the first run the borrower was back on all nodes, but never evenly. On the model that happens to a job that this rule has once moved, since spreading it
+gains no tenant anything. So a change of borrowers now frees every job. The same seed, 4031899343, then regrew in the fourth run.
+
+Two late lapses of the owner and one slow regrowth, on a quiet host, were not traced. 8d25f939 has had such lapses in other runs, but had none here, so this rule may be their cause.
