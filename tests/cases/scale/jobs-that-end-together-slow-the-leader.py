@@ -3,7 +3,6 @@
 They should all succeed within seconds, and the API should keep answering (B3, B7). Instead every decision of the leader
 looks for each finished job on every node. With CONTROL=1 their ends are spread over 15 s. NODES and TASKS change the size.
 """
-# Expected to fail.
 # Needs root.
 import os
 import time

@@ -5,7 +5,6 @@ weight has six busy threads. On two nodes of one CPU each is due 1 CPU. Sixteen 
 
 Instead only two run at once, and the rest stay queued. The tenants get 0.25 and 1.75 CPUs.
 In the control 32 ranks of one job do the same waiting and computing in a loop."""
-# Expected to fail.
 # Runs alone.
 from share_rig import *
 

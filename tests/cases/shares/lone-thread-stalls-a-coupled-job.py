@@ -6,7 +6,6 @@ and gives them that: three ranks on each of two nodes, and the lone thread on th
 
 Instead the lone thread is sent from node to node, and takes nearly all of each. The coupled job waits for the ranks beside it,
 and two nodes stand nearly idle for about a minute. In the control the ranks hold 1 MiB."""
-# Expected to fail.
 # Runs alone.
 from share_rig import *
 
