@@ -16,6 +16,7 @@ const HEAD_BYTES: usize = 4 << 10;
 pub struct Checksums {
     /// Four bytes for each block.
     sums: Bytes,
+    file_bytes: u64,
     loaded_bytes: u64,
 }
 
@@ -24,6 +25,10 @@ impl Checksums {
         let mut builder = ChecksumsBuilder::default();
         builder.update(file);
         builder.finish()
+    }
+
+    pub fn file_bytes(&self) -> u64 {
+        self.file_bytes
     }
 
     /// The size of the file, in whole blocks.
@@ -65,12 +70,14 @@ impl ChecksumsBuilder {
     }
 
     pub fn finish(mut self) -> Checksums {
+        let file_bytes = (self.done.len() / 4 * BLOCK_BYTES + self.block_bytes) as u64;
         if self.block_bytes > 0 {
             self.end_block();
         }
         let most_bytes = (self.done.len() / 4 * BLOCK_BYTES) as u64;
         let end = end_of_segments(&self.head, most_bytes).unwrap_or(most_bytes);
-        Checksums { sums: self.done.into(), loaded_bytes: end.next_multiple_of(BLOCK_BYTES as u64) }
+        let loaded_bytes = end.next_multiple_of(BLOCK_BYTES as u64);
+        Checksums { sums: self.done.into(), file_bytes, loaded_bytes }
     }
 
     fn end_block(&mut self) {

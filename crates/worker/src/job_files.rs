@@ -7,7 +7,7 @@ use crate::checksums::Checksums;
 use crate::file_cache::FileCache;
 use crate::image_files::ImageFiles;
 use crate::input_tree::{Given, InputTree};
-use crate::mapped_files::{Damaged, Mapped};
+use crate::mapped_files::Mapped;
 use crate::program::Image;
 use crate::remote_inputs::{self, RemoteFiles};
 use crate::space::Window;
@@ -41,6 +41,7 @@ static MAPPED: OnceLock<Mapped> = OnceLock::new();
 
 /// The worker's own code has touched an absent page. Says whether that was in a file, and is now there.
 pub fn on_absent_page(address: u64) -> bool {
+    MAPPED.get().inspect(|mapped| mapped.die_if_on_disk(address));
     let load = |address| MAPPED.get().is_some_and(|mapped| mapped.load(address));
     load(address)
         || IMAGE_IN_HAND.get().is_some_and(|(files, base)| files.load(base, address))
@@ -68,7 +69,11 @@ impl JobFiles {
         spares_counter: bool,
     ) -> io::Result<Self> {
         let mapped = Mapped::new(&spec.inputs, inputs, program, remote, cache)?;
-        let mut inputs = Inputs::list(&spec.inputs, MAPPED.get_or_init(|| mapped))?;
+        let mapped = MAPPED.get_or_init(|| mapped);
+        if mapped.cache.must_keep_segments() {
+            mapped.keep_segments()?;
+        }
+        let mut inputs = Inputs::list(&spec.inputs, mapped)?;
         if let Some(name @ (STDIN_FILE_NAME | STDIN_PIPE_NAME)) = spec.stdin_name() {
             inputs.by_name.remove(name);
         }
@@ -79,7 +84,7 @@ impl JobFiles {
         // `execve` has the counter watched anyway.
         let may_read_counter = inputs.image.is_none()
             && !spares_counter
-            && crate::cpu::counter::may_be_read_by(&program.path)?;
+            && mapped.scan_program(crate::cpu::counter::may_be_read_by);
         Ok(Self { program_bytes, image, code_windows, inputs, may_read_counter })
     }
 
@@ -183,7 +188,7 @@ impl Inputs {
             let files = pack::files(pack).ok_or_else(no_pack)?;
             let first = files.first().map_or(pack.as_ptr_range().end, |(_, it)| it.as_ptr());
             let index = &pack[..first.addr() - pack.as_ptr().addr()];
-            this.copy_checked(index, &mut vec![0; index.len()]).map_err(io::Error::other)?;
+            this.copy_or_die(index, &mut vec![0; index.len()]);
             for (name, contents) in files {
                 this.by_name.insert(name.into(), this.contents.len());
                 this.contents.push(contents);
@@ -268,7 +273,7 @@ impl Inputs {
     fn decode<T: DeserializeOwned>(&self, specs: &[Input], name: &str) -> io::Result<Option<T>> {
         let Some(nth) = specs.iter().position(|spec| spec.name == name) else { return Ok(None) };
         let mut bytes = vec![0; self.contents[nth].len()];
-        self.copy_checked(self.contents[nth], &mut bytes).map_err(io::Error::other)?;
+        self.copy_or_die(self.contents[nth], &mut bytes);
         let bad = |error| io::Error::other(format!("the job's input {name} is bad: {error}"));
         stored::decode(&bytes).map(Some).map_err(bad)
     }
@@ -321,13 +326,10 @@ impl Inputs {
     }
 
     /// Copies a part of some [`Self::contents`]. No damaged byte reaches `target`.
-    fn copy_checked(&self, part: &[u8], target: &mut [u8]) -> Result<(), Damaged> {
-        self.mapped.copy_checked(part, target)
-    }
-
+    ///
     /// If the part is damaged the worker dies. Its node then fetches the file again, and the threads are restored.
     pub fn copy_or_die(&self, part: &[u8], target: &mut [u8]) {
-        self.copy_checked(part, target).unwrap_or_else(|it| self.mapped.die_of(it));
+        self.mapped.copy_checked(part, target).unwrap_or_else(|it| self.mapped.die_of(it));
     }
 
     /// The whole pages that the input is mapped at.

@@ -71,7 +71,10 @@ impl Mapped {
             let checksums = *first_checksums.entry(path).or_insert(checksums);
             let (file, len) = match spec {
                 Some(spec) if spec.name == remote_inputs::INPUT_NAME => (None, spec.bytes),
-                _ => open(path).map(|(file, len)| (Some(file), len))?,
+                _ => {
+                    let file = open(path, checksums.file_bytes())?;
+                    (Some(file.unwrap_or_else(|it| die_of(it, &cache))), checksums.file_bytes())
+                }
             };
             if spec.is_some_and(|spec| spec.bytes != len) || address + len > INPUT_SPACE.end {
                 let reason = format!("{} has {len} bytes, which it should not", path.display());
@@ -102,15 +105,11 @@ impl Mapped {
             });
             address = address_after(address, len);
         }
-        let this = Self { files, cache, spans: Mutex::default(), kept: Mutex::default() };
-        if this.cache.must_keep_segments() {
-            this.keep_segments()?;
-        }
-        Ok(this)
+        Ok(Self { files, cache, spans: Mutex::default(), kept: Mutex::default() })
     }
 
     /// What follows them in the program's file, such as debugging information, is loaded as inputs are.
-    fn keep_segments(&self) -> io::Result<()> {
+    pub fn keep_segments(&self) -> io::Result<()> {
         let program = self.files.last().expect("it is there");
         let Range { start, end } = program.range;
         let kept_end = start + program.checksums.loaded_bytes();
@@ -141,8 +140,22 @@ impl Mapped {
 
     /// Ends the worker, and tells its node why.
     pub fn die_of(&self, damaged: Damaged) -> ! {
-        self.cache.page.has_found_damage.store(true, std::sync::atomic::Ordering::SeqCst);
-        crate::runtime::die(&damaged)
+        die_of(damaged, &self.cache)
+    }
+
+    /// Ends the worker if the absent page at `address` is the disk's, which has failed or cut a file short.
+    pub fn die_if_on_disk(&self, address: u64) {
+        if self.files.iter().any(|it| it.on_disk.as_ptr_range().contains(&(address as _))) {
+            self.die_of(Damaged);
+        }
+    }
+
+    /// Shows `scan` the program unchecked, since the cache would otherwise hold all of a large one.
+    pub fn scan_program<T>(&self, scan: impl FnOnce(&[u8]) -> T) -> T {
+        let program = self.files.last().expect("it is there").on_disk;
+        let found = scan(program);
+        free_page_tables(program);
+        found
     }
 
     /// The last file that begins at or before `address`.
@@ -209,12 +222,7 @@ impl Mapped {
         }
         spans.clear();
         drop(spans);
-        for mapping in self.files.iter().flat_map(|file| [file.on_disk, file.contents]) {
-            // SAFETY: it is a read-only mapping of a file, so each page comes back with the same bytes.
-            let _ = unsafe {
-                mm::madvise(mapping.as_ptr() as _, mapping.len(), mm::Advice::LinuxDontNeed)
-            };
-        }
+        self.files.iter().flat_map(|it| [it.on_disk, it.contents]).for_each(free_page_tables);
         self.cache.on_unmapped();
     }
 }
@@ -242,11 +250,26 @@ pub fn address_after(address: u64, len: u64) -> u64 {
     (address + len + PAGE_BYTES).next_multiple_of(SPAN_BYTES)
 }
 
-fn open(path: &Path) -> io::Result<(File, u64)> {
-    let named = |error: io::Error| io::Error::other(format!("{}: {error}", path.display()));
-    let file = File::open(path).map_err(named)?;
-    let len = file.metadata().map_err(named)?.len();
-    Ok((file, len))
+fn die_of(damaged: Damaged, cache: &FileCache) -> ! {
+    cache.page.has_found_damage.store(true, std::sync::atomic::Ordering::SeqCst);
+    crate::runtime::die(&damaged)
+}
+
+/// The node has seen the file whole, with so many bytes.
+fn open(path: &Path, bytes: u64) -> io::Result<Result<File, Damaged>> {
+    const OF_THE_DISK: [i32; 4] = [libc::ENOENT, libc::EIO, libc::EUCLEAN, libc::EBADMSG];
+    match File::open(path).and_then(|file| Ok((file.metadata()?.len() == bytes).then_some(file))) {
+        Ok(file) => Ok(file.ok_or(Damaged)),
+        Err(error) if error.raw_os_error().is_some_and(|it| OF_THE_DISK.contains(&it)) => {
+            Ok(Err(Damaged))
+        }
+        Err(error) => Err(io::Error::other(format!("{}: {error}", path.display()))),
+    }
+}
+
+fn free_page_tables(mapping: &'static [u8]) {
+    // SAFETY: it is a read-only mapping of a file, so each page comes back with the same bytes.
+    let _ = unsafe { mm::madvise(mapping.as_ptr() as _, mapping.len(), mm::Advice::LinuxDontNeed) };
 }
 
 /// With no `address`, the kernel chooses one.

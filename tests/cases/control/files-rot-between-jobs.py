@@ -30,7 +30,6 @@ for wrapper in [], WITHOUT_USERFAULTFD:
             cluster = Cluster(nodes=2)
             cluster.wrappers = dict.fromkeys(cluster.nodes, wrapper)
             with cluster:
-                cluster.workers_may_crash = True  # One cannot start on a program that is cut short.
                 first = cluster.call("run", "--input", data, program)
                 copies = [it for it in cluster.folder.glob("node*/blobs/**/*") if it.is_file() and it.read_bytes()[:4] == victim.read_bytes()[:4]]
                 assert copies and first[:2] == (0, str(3 << 22)), first

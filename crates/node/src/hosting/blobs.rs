@@ -145,17 +145,22 @@ impl Library {
     /// Says whether the copy is whole. Removes one that has rotted.
     async fn read_back(&self, digest: Digest, checked: &mut Checked) -> bool {
         let (blobs, disk) = (self.blobs.clone(), self.disk.clone());
-        let found_damage_at = self.found_damage_at.clone();
+        let (found_damage_at, was_whole) = (self.found_damage_at.clone(), checked.at.is_some());
         let check = move |on_progress: &dyn Fn()| {
             let mut checksums = ChecksumsBuilder::default();
             let mut on_read = |bytes: &[u8]| {
                 checksums.update(bytes);
                 on_progress();
             };
-            let is_whole = blobs.verify_with(digest, &mut on_read, &|| {
+            let on_damage = || {
                 tracing::warn!("the copy of {digest} on this disk is damaged");
                 *found_damage_at.lock() = Some(Instant::now());
-            });
+            };
+            let was_lost = was_whole && !blobs.has(digest);
+            let is_whole = blobs.verify_with(digest, &mut on_read, &on_damage);
+            if was_lost || is_whole.is_err() {
+                on_damage();
+            }
             is_whole.ok()?.then(|| checksums.finish())
         };
         let began = Instant::now();

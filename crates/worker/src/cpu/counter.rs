@@ -8,10 +8,6 @@ use iced_x86::{Code, Decoder, DecoderOptions};
 use object::elf::PF_X;
 use object::read::elf::{ElfFile64, ProgramHeader};
 use object::{LittleEndian, Object, ObjectSegment, ObjectSymbol, SymbolKind};
-use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
-use std::fs::File;
-use std::path::Path;
-use std::{io, ptr, slice};
 
 pub const RDTSC: &[u8] = &[0x0f, 0x31];
 pub const RDTSCP: &[u8] = &[0x0f, 0x01, 0xf9];
@@ -21,18 +17,8 @@ pub const RDTSCP: &[u8] = &[0x0f, 0x01, 0xf9];
 const HARMLESS_READERS: [&str; 2] = ["pthread_mutex_lock", "pthread_mutex_cond_lock"];
 
 /// Whether the program's code has an instruction that reads the counter. In doubt, it has.
-///
-/// This does not go through the worker's cache of files, which would then hold all of a large program.
-pub fn may_be_read_by(program: &Path) -> io::Result<bool> {
-    let file = File::open(program)?;
-    let len = file.metadata()?.len() as usize;
-    // SAFETY: the mapping replaces nothing and outlives its slice. A node replaces files, and never writes to one.
-    unsafe {
-        let at = mmap(ptr::null_mut(), len.max(1), ProtFlags::READ, MapFlags::PRIVATE, &file, 0)?;
-        let verdict = has_reader(slice::from_raw_parts(at.cast(), len));
-        munmap(at, len.max(1))?;
-        Ok(verdict.unwrap_or(true))
-    }
+pub fn may_be_read_by(program: &[u8]) -> bool {
+    has_reader(program).unwrap_or(true)
 }
 
 /// The opcodes also occur by chance inside other instructions, so each function that has them is decoded.
@@ -80,7 +66,7 @@ mod tests {
         let mut gcc = Command::new("gcc");
         gcc.args(["-fPIE", "-static-pie"]).args(flags).arg(source).arg("-o").arg(&program);
         assert!(gcc.status().unwrap().success());
-        may_be_read_by(&program).unwrap()
+        may_be_read_by(&std::fs::read(program).unwrap())
     }
 
     #[test]
