@@ -7,6 +7,7 @@
 
 mod address;
 mod admission;
+mod change;
 mod disk;
 mod process;
 mod quota;

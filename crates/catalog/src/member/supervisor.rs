@@ -1,6 +1,7 @@
 //! Carries out [`decide`]'s verdicts, and answers the other supervisors' questions.
 
 use super::admission::{Admission, Holding, Report, decide, needs_rebuilding};
+use super::change::change_members;
 use super::process::{self, Cluster};
 use super::scrub::BadCopy;
 use super::{Args, disk::Disk, quota::Turn};
@@ -356,10 +357,10 @@ impl Supervisor {
                 && !self.args.members.iter().any(|it| member.peer_urls.contains(&it.peer_url()))
         };
         for former in former.iter().chain(rest.iter().filter(is_replaced)) {
-            others.call_once(&RemoveMember { id: former.id }).await?;
+            change_members(others, &RemoveMember { id: former.id }).await?;
         }
         let request = AddMember { peer_urls: vec![url], is_learner: true };
-        let added = others.call_once(&request).await?;
+        let added = change_members(others, &request).await?;
         let voters = added.members.iter().filter(|member| !member.is_learner).count();
         if let Err(error) = self.disk.make_room(voters > self.args.members.len() / 2) {
             tracing::warn!("cannot make room for etcd: {error}");
@@ -394,7 +395,7 @@ impl Supervisor {
     async fn promote(&self, others: &Client, id: u64) -> Result<()> {
         loop {
             let request = PromoteMember { id };
-            let promoted = timeout(REQUEST_DEADLINE, others.call_once(&request)).await;
+            let promoted = timeout(REQUEST_DEADLINE, change_members(others, &request)).await;
             let votes = |member: &Member| member.id == id && !member.is_learner;
             if matches!(promoted, Ok(Ok(()))) || members(others).await.iter().any(votes) {
                 // etcd saves that an entry is committed only along with a later one. Without this,
@@ -412,7 +413,7 @@ impl Supervisor {
 /// Gives up a learner's place, for which the other member that joins a rebuilt cluster may be waiting.
 async fn withdraw(others: &Client, id: u64) -> Option<()> {
     members(others).await.iter().find(|member| member.id == id && member.is_learner)?;
-    others.call_once(&RemoveMember { id }).await.ok()
+    change_members(others, &RemoveMember { id }).await.ok()
 }
 
 pub(super) async fn write(etcd: &Client) {
