@@ -52,3 +52,8 @@ pub fn results() -> Result<PathBuf> {
 pub fn scratch() -> Result<TempDir> {
     Ok(TempDir::with_prefix_in("run-", results()?)?)
 }
+
+/// A folder that outlasts the run, and that no other run has, whatever its seed.
+pub fn new_results(prefix: &str) -> Result<PathBuf> {
+    Ok(TempDir::with_prefix_in(prefix, results()?)?.keep())
+}
