@@ -6,13 +6,13 @@
 
 **Cause.** The frame leapt the gap below the stack without touching it.
 
-**Fix.** Tidewater's compilers pass `-fstack-clash-protection`, so such a frame faults in the gap, as Rust's always did. For other builds, a thread whose stack pointer is among other threads' addresses at any interrupt or call ends with a stack overflow. A frame without probes that comes and goes between two of those is still missed: `huge-frame-without-probes.py` shows that.
+**Fix.** Tidewater's compilers pass `-fstack-clash-protection`, so such a frame faults in the gap, as Rust's always did. For other builds, a thread whose stack pointer is among other threads' addresses at any interrupt or call ends with a stack overflow. A frame without probes that comes and goes between two of those was still missed, until [homes were scattered](wild-pointers-do-not-fault.md).
 
 **Test.** `tests/cases/programs/huge-frame.py`.
 
 **Cost.** A frame of over a page touches each of its pages.
 
-**Why the rest cannot be fixed.** Such a frame is one subtraction from the stack pointer, by any amount, followed by ordinary stores. It is a wild pointer, and the same program overwrites another pthread's memory on Linux. Only a fault could stop it.
+**Why the rest was thought unfixable.** Such a frame is one subtraction from the stack pointer, by any amount, followed by ordinary stores. It is a wild pointer, and the same program overwrites another pthread's memory on Linux. Only a fault could stop it.
 No gap is wide enough for every amount. Neighbours cannot be unmapped while a thread runs, since they run at the same time in the same process. Protection keys would tell only 15 threads apart, and many processors have none.
 That leaves a process for each thread, which is another design, or probes, which only the compiler can add.
 

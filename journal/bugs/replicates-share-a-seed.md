@@ -7,6 +7,6 @@
 **Fix.** A job's ids start at a number drawn from its seed, and its threads' are spaced by the golden section of the four million there are. That needs no stored state, so moves and replays keep them.
 A counter in the catalog would rule out the one chance in four million that two jobs' rank 0 agree, but `time + pid` collides far more often with consecutive ids.
 
-**What is left.** Addresses are not randomised, so a seed from an address is still the same in every job.
+Addresses were [randomised later](replicates-share-their-addresses.md).
 
 **Test.** `tests/cases/programs/replicates-share-a-seed.py`, and `no_two_jobs_ranks_or_os_threads_share_an_id`.

@@ -6,7 +6,7 @@
 //! slots above `H` is free, and the lowest free slot is no higher. So each class adds at most its
 //! `P` to the height, and one slot for alignment.
 
-use crate::SPACE_BYTES;
+use crate::{SCATTER_BYTES, SPACE_BYTES};
 use tidewater_model::MIN_EXTENT_BYTES;
 
 /// The most that a job holds at any one time.
@@ -35,6 +35,6 @@ impl Demand {
 
     /// Whether no history within this demand can make a request fail.
     pub fn always_fits(self) -> bool {
-        self.worst_case_bytes() <= SPACE_BYTES
+        self.worst_case_bytes() <= SPACE_BYTES - SCATTER_BYTES
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! An extent is a power of two long and aligned to its length, and a request gets the *lowest*
 //! such place that is free. That one rule bounds fragmentation: see [`Demand::worst_case_bytes`].
+//! Only threads' first extents are [scattered](Addresses::reserve_apart), over a part that the bound leaves out.
 //!
 //! Invariant: the free blocks are exactly the largest aligned blocks that no extent touches. They
 //! depend only on which extents are out, never on history, so [`Addresses::claim`]ing the extents
@@ -19,6 +20,8 @@ use tidewater_model::{EXTENT_SPACE, Extent, MIN_EXTENT_BYTES};
 /// The largest class. The space is a row of blocks of this size.
 pub const MAX_EXTENT_BYTES: u64 = 4 << 40;
 pub const SPACE_BYTES: u64 = EXTENT_SPACE.end - EXTENT_SPACE.start;
+/// The top of the space, over which first extents are scattered.
+const SCATTER_BYTES: u64 = 16 << 40;
 
 const CLASSES: usize = (MAX_EXTENT_BYTES / MIN_EXTENT_BYTES).ilog2() as usize + 1;
 const _: () = assert!(
@@ -52,6 +55,27 @@ impl Addresses {
         let extent = Extent { base, len };
         self.claim(extent).expect("the start of a free block is free");
         Some(extent)
+    }
+
+    /// An extent far from those of nearby numbers, so that a huge frame or a wild index finds nothing to overwrite.
+    /// Each `salt` gives other places. If its places are crowded, it is the lowest free one.
+    pub fn reserve_apart(&mut self, len: u64, salt: u64, number: u64) -> Option<Extent> {
+        /// Any `n` successive multiples of the golden section lie over a `1 / 3n` of a turn apart.
+        const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
+        const ROOT_OF_TWO: u64 = 0x6a09_e667_f3bc_c909;
+        const TRIES: u64 = 8;
+        class_of(len)?;
+        let first = salt.wrapping_add(number).wrapping_mul(GOLDEN);
+        let mut bases = (0..TRIES).map(|nth| {
+            let turn = first.wrapping_add(nth.wrapping_mul(ROOT_OF_TWO));
+            (EXTENT_SPACE.end - SCATTER_BYTES + (turn >> (64 - SCATTER_BYTES.ilog2()))) & !(len - 1)
+        });
+        let is_free = |base| self.free_class_around(Extent { base, len }).is_some();
+        let Some(base) = bases.find(|&it| [it - len, it, it + len].into_iter().all(is_free)) else {
+            return self.reserve(len);
+        };
+        self.claim(Extent { base, len }).expect("it is free");
+        Some(Extent { base, len })
     }
 
     /// Takes this very extent.

@@ -120,3 +120,16 @@ fn a_full_space_and_malformed_requests_are_refused() {
     assert_eq!(addresses.claim(crooked), Err(NotFree(crooked)));
     assert_eq!(addresses.claim(inside), Ok(()));
 }
+
+#[test]
+fn no_two_ranks_homes_are_neighbours() {
+    for (ranks, least_gap_bytes) in [(2, 256 << 30), (256, 8 << 30), (30_000, 64 << 20)] {
+        let (mut addresses, len) =
+            (Addresses::default(), tidewater_address::home_class(64 << 20, ranks));
+        let home = |rank| addresses.reserve_apart(len, 7, rank).unwrap();
+        let mut homes = Vec::from_iter((0..ranks).map(home));
+        assert_eq!(addresses, rebuilt(&homes));
+        homes.sort();
+        assert!(homes.windows(2).all(|it| it[0].range().end + least_gap_bytes <= it[1].base));
+    }
+}

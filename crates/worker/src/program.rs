@@ -6,13 +6,15 @@
 //! │       unmapped     │ anonymous  │  from the file  │         anonymous          │
 //! ```
 //!
+//! All of that is shifted up by a random amount, for which a little of the extent is left unmapped.
+//!
 //! The file is a tenant's, so no field of it is believed before it is checked.
 
 use object::read::elf::{FileHeader, ProgramHeader};
 use object::{LittleEndian as LE, elf};
 use std::ops::Range;
 use tidewater_abi::note;
-use tidewater_model::{FIXED_EXTENT, MIN_EXTENT_BYTES, PAGE_BYTES};
+use tidewater_model::{Extent, FIXED_EXTENT, HUGE_PAGE_BYTES, MIN_EXTENT_BYTES, PAGE_BYTES};
 
 /// How far any stack may grow. It is also the size of a pthread's, unless the program asks for another.
 pub(crate) const USUAL_STACK_BYTES: u64 = 16 << 20;
@@ -193,8 +195,33 @@ impl Image {
         Ok(Self { fixed_base: Some(base), ..self })
     }
 
-    /// Where the image lies in a first extent of `home_bytes`.
-    pub fn home_offset(&self, home_bytes: u64) -> u64 {
+    /// Where the image goes in `home`. A `random` number shifts it by at least a page.
+    pub fn base_in(&self, home: Extent, random: Option<u64>) -> u64 {
+        let places = self.most_shift_bytes(home.len) / 2 / PAGE_BYTES;
+        let nth = random.filter(|_| places > 0).map_or(0, |it| 1 + it % (places - 1));
+        // Each place is in the first half of what a page table covers.
+        let (bytes, half) = (nth * PAGE_BYTES, HUGE_PAGE_BYTES / 2);
+        let shift_bytes = bytes / half * HUGE_PAGE_BYTES + bytes % half;
+        home.base + self.home_offset(home.len) + shift_bytes.next_multiple_of(self.align)
+    }
+
+    /// The part of `home` that is for data and mappings, if the image is at `base`.
+    pub fn heap_in(&self, home: Extent, base: u64) -> Range<u64> {
+        let unused_bytes = match base.saturating_sub(self.base_in(home, None)) {
+            0 => 0,
+            shift_bytes => self.most_shift_bytes(home.len).saturating_sub(shift_bytes),
+        };
+        base + self.private_from
+            ..home.range().end - unused_bytes / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES
+    }
+
+    fn most_shift_bytes(&self, home_bytes: u64) -> u64 {
+        let needed_bytes = self.home_offset(home_bytes) + self.end + LEAST_HEAP_ROOM_BYTES;
+        (home_bytes / 32).min(home_bytes.saturating_sub(needed_bytes)) & !(HUGE_PAGE_BYTES - 1)
+    }
+
+    /// Where the image lies in a first extent of `home_bytes`, before it is shifted.
+    fn home_offset(&self, home_bytes: u64) -> u64 {
         // Just past a 2 MiB boundary, so that a small thread needs a single page table.
         (STACK_GAP_BYTES + self.stack_room_bytes(home_bytes) + 2 * FIRST_STACK_BYTES)
             .next_multiple_of(self.align)

@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""As huge-frame.py, but built without stack probes, as plain gcc does on Debian. The frame leaps the gap below the stack, and lands in rank 0's heap.
-That is noticed only if the thread is interrupted or makes a call meanwhile, so the job often exits 0 with rank 0's data overwritten."""
+"""As huge-frame.py, but built without stack probes, as plain gcc does on Debian. The frame leaps the gap below the stack, and must not land in rank 0's heap."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 HERE = pathlib.Path(__file__).resolve().parent

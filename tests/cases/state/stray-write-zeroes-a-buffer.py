@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A stray write to a free address, which docs/PROGRAMS.md tolerates, leaves a page there that is saved like any other.
+"""A stray write to a free address, which does not always fault, leaves a page there that is saved like any other.
 After a warm move, that page must not be loaded over a buffer that has since been put at its address."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 

@@ -16,6 +16,9 @@ static char *map(size_t bytes, int filler) {
 
 int main(void) {
     int64_t first = machine();
+    /* Past so many holes, a worker no longer has free addresses fault. */
+    char *sieve = mmap(0, 64 * MIB, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    for (size_t at = 0; at < 64 * MIB; at += 8192) munmap(sieve + at, 4096);
     char *table = map(100 * MIB, 1), *buffer = map(MIB / 4, 7), *neighbour = map(MIB / 4, 9);
     /* A rehearsal shows where the buffer will go. */
     char *twin = map(MIB / 4, 7), *fence = map(MIB / 4, 9);

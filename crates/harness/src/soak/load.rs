@@ -99,7 +99,7 @@ impl<'a> Load<'a> {
             for line in String::from_utf8_lossy(&record.bytes).lines() {
                 if let ["born", births, "highest", at] = Vec::from_iter(line.split(' '))[..] {
                     spawner.births += births.parse::<u64>()?;
-                    spawner.reach_bytes = at.parse::<u64>()? - EXTENT_SPACE.start;
+                    spawner.reach_bytes = at.parse::<u64>()?.saturating_sub(EXTENT_SPACE.start);
                 }
             }
         }

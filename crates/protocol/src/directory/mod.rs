@@ -337,7 +337,8 @@ impl Directory {
     fn give_birth(&mut self, key: ThreadKey, parent: Option<ThreadId>, among: u64) -> bool {
         let Threads { addresses, home_bytes, tally, .. } = self.threads(key.job);
         let must_stop = tally.told_to_stop > 0;
-        let roomy = addresses.reserve(home_class(*home_bytes, among));
+        let roomy =
+            addresses.reserve_apart(home_class(*home_bytes, among), key.job.0, key.thread.0);
         let Some(home) = roomy.or_else(|| addresses.reserve(*home_bytes)) else { return false };
         self.put(key, Some(Entry { extents: vec![home], parent, must_stop, ..Entry::default() }));
         true

@@ -22,8 +22,9 @@ pub struct Home(&'static Homes, Extent);
 impl Homes {
     fn take(&'static self, len: u64) -> Option<Home> {
         let mut used = self.0.lock();
-        let mut bases =
-            (INLINE_SPACE.start..=INLINE_SPACE.end.checked_sub(len)?).step_by(len as usize);
+        let all = (INLINE_SPACE.start..=INLINE_SPACE.end.checked_sub(len)?).step_by(len as usize);
+        // While there are few they lie apart, so that a huge frame finds nothing to overwrite.
+        let mut bases = all.clone().step_by(8).chain(all);
         bases.find(|&base| used.insert(base)).map(|base| Home(self, Extent { base, len }))
     }
 }

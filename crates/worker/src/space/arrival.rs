@@ -32,11 +32,9 @@ impl Space {
         let readable = regions().filter(|part| part.1.has_pages()).map(|(range, _)| range);
         let all: PageSet = self.layout.ranges().collect();
         let mapped = regions().map(|(range, _)| range).chain([stack.clone()]).collect();
-        let image = self.layout.extents[0].base..self.image_base() + self.files.image.private_from;
-        let reserved = self.layout.families.reserved.values().flat_map(|set| set.runs().to_vec());
-        let reserved = reserved.chain(self.layout.ranges().skip(self.layout.extents.len()));
-        let free = self.layout.gaps.all().chain(reserved).collect::<PageSet>().difference(&mapped);
-        let files = all.difference(&mapped).difference(&free.union(&PageSet::from_iter([image])));
+        let (home, heap, free) = (self.layout.extents[0].range(), self.heap(), self.layout.free());
+        let around_heap = PageSet::from_iter([home]).difference(&PageSet::from_iter([heap]));
+        let files = all.difference(&mapped).difference(&free.union(&around_heap));
         let zeros = readable.chain([stack]).collect::<PageSet>().union(&files).difference(present);
         for range in self.layout.ranges() {
             self.backing.fault_on_absent(range)?;
@@ -116,9 +114,7 @@ impl Space {
             return Ok(());
         }
         self.missing = Missing::default();
-        let home = self.layout.extents.first().expect("it had pages");
-        let heap = self.image_base() + self.files.image.private_from..home.range().end;
-        let all = [self.stack(), heap].into_iter().chain(self.layout.ranges().skip(1));
+        let all = [self.stack(), self.heap()].into_iter().chain(self.layout.ranges().skip(1));
         // Windows must stay registered with the cache's userfaultfd.
         let windows = self.windows().iter().map(|window| window.range.clone()).collect();
         let anonymous = all.collect::<PageSet>().difference(&windows);

@@ -1,8 +1,8 @@
 //! The kernel's mappings behind one thread's extents.
 //!
 //! Invariants: an extent is one anonymous, writable, tracked mapping, but for shared code,
-//! the room below the stack, and what the thread itself protects. So `mmap` costs the kernel
-//! nothing, and a thread needs three or four of the process's mappings. No such mapping is moved,
+//! the room below the stack, what the thread itself protects, and [fences](super::fences).
+//! So a thread needs three or four of the process's mappings. No such mapping is moved,
 //! which would hide a change from the node's scans. Every change is checked to lie in extents that
 //! this value mapped, so none can touch another thread or the worker.
 
@@ -10,6 +10,7 @@ mod huge;
 
 pub use huge::Density;
 
+use super::{Access, fences, regions::Regions};
 use crate::kernel::huge_pages;
 use crate::kernel::tracker::{Tracker, touched_parts};
 use huge::HugePages;
@@ -21,11 +22,13 @@ pub struct Backing {
     tracker: Option<&'static Tracker>,
     extents: Vec<Extent>,
     huge: HugePages,
+    /// What has become free since [`Self::fence_freed`].
+    freed: Regions,
 }
 
 impl Backing {
     pub fn new(tracker: Option<&'static Tracker>) -> Self {
-        Self { tracker, extents: Vec::new(), huge: HugePages::default() }
+        Self { tracker, extents: Vec::new(), huge: HugePages::default(), freed: Regions::default() }
     }
 
     /// Maps `extent`, unless it is mapped. It is all zeros.
@@ -48,6 +51,8 @@ impl Backing {
         let stays = |it: &Extent| kept.contains(it) || *it == FIXED_EXTENT && !kept.is_empty();
         for extent in self.extents.extract_if(.., |extent| !stays(extent)) {
             self.huge.forget(extent.range());
+            self.freed.remove(extent.range());
+            fences::forget(extent.range());
             // SAFETY: `add` mapped it, and `Space` lends no bytes while this is borrowed mutably.
             let unmapped = unsafe { mm::munmap(extent.base as _, extent.len as usize) };
             unmapped.expect("the worker is at its limit of mappings; raise vm.max_map_count");
@@ -66,6 +71,32 @@ impl Backing {
             self.extents.retain(|&extent| extent != FIXED_EXTENT);
         }
         Ok(())
+    }
+
+    /// Nothing will use the plain `range` before [`Self::occupy`].
+    pub fn note_free(&mut self, range: Range<u64>) {
+        if !range.is_empty() {
+            self.own(&range);
+            self.freed.remove(range.clone());
+            self.freed.insert(range, Access::PLAIN);
+        }
+    }
+
+    /// Must come before free addresses are used.
+    pub fn occupy(&mut self, range: Range<u64>) -> io::Result<()> {
+        self.own(&range);
+        self.freed.remove(range.clone());
+        fences::remove(range)
+    }
+
+    #[inline]
+    pub fn fence_freed(&mut self) -> io::Result<()> {
+        if self.freed.is_empty() {
+            return Ok(());
+        }
+        let freed = std::mem::take(&mut self.freed);
+        // SAFETY: `note_free` checked each range, and `occupy` and `keep_only` see to its fence.
+        freed.within(0..u64::MAX).try_for_each(|(range, _)| unsafe { fences::add(range) })
     }
 
     /// Leaves `range` unmapped, so that touching it faults.
@@ -151,12 +182,12 @@ impl Backing {
         self.tracker.ok_or(io::ErrorKind::Unsupported)?.stop_faulting(range)
     }
 
-    /// Moves the contents of `from` to zeroed pages at `to`. Both must be writable.
+    /// Moves the contents of `from` to zeroed pages at `to`. Both must be writable, or `to` free.
     pub fn transfer(&mut self, from: Range<u64>, to: u64) -> io::Result<()> {
         const STRIDE_BYTES: u64 = 2 << 20;
         let len = from.end - from.start;
         self.own(&from);
-        self.own(&(to..to + len));
+        self.occupy(to..to + len)?;
         self.split_huge_pages(&from);
         let mut done = 0;
         while done < len {

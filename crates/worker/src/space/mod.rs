@@ -1,12 +1,13 @@
 //! One thread's address space: a serialisable [`Layout`], and the kernel's mappings kept in step.
 //!
-//! Invariants: free addresses hold zeros and are writable. The layout changes only by the thread's
+//! Invariants: free addresses hold zeros, and are writable but for their [fences]. The layout changes only by the thread's
 //! own doing, so it is the same in a replay.
 
 mod arrival;
 mod backing;
 mod bytes;
 mod families;
+mod fences;
 mod fixed;
 mod gaps;
 mod guards;
@@ -18,6 +19,7 @@ mod windows;
 pub use backing::Backing;
 pub use bytes::BadAddress;
 pub use families::{Family, SavedFamilies, Snapshot};
+pub use fences::make_way_for;
 pub use fixed::FixedRange;
 pub use guards::Guards;
 pub use regions::Access;
@@ -93,20 +95,21 @@ pub struct Space {
 }
 
 impl Space {
-    /// Maps the program's code into `home`, under a stack of `stack_bytes`.
+    /// Maps the program's code into `home`, under a stack of `stack_bytes`. Given a `random` number, it shifts them.
     pub fn new(
         files: &'static JobFiles,
         mut backing: Backing,
         home: Extent,
         stack_bytes: u64,
+        random: Option<u64>,
     ) -> io::Result<Self> {
         let image = &files.image;
         if home.len < image.footprint().home_bytes || stack_bytes > USUAL_STACK_BYTES {
             return Err(io::Error::other("the program and its arguments do not fit their extent"));
         }
-        let base = home.base + image.home_offset(home.len);
+        let base = image.base_in(home, random);
         let mut gaps = Gaps::default();
-        gaps.give(base + image.private_from..home.range().end);
+        gaps.give(image.heap_in(home, base));
         let (extents, stack) = (vec![home], base - stack_bytes..base);
         let layout = Layout { extents, gaps, stack, used_bytes: stack_bytes, ..Layout::default() };
         backing.add(home)?;
@@ -148,6 +151,9 @@ impl Space {
         if layout.mappings(files) > spare_mappings {
             return Err(io::Error::from_raw_os_error(libc::ENOMEM));
         }
+        make_way_for(
+            crate::max_map_count().saturating_sub(spare_mappings) + layout.mappings(files),
+        );
         backing.keep_only(&layout.extents);
         layout.extents.iter().try_for_each(|&extent| backing.add(extent))?;
         backing.trim_fixed(layout.fixed.used.clone())?;
@@ -176,6 +182,11 @@ impl Space {
     fn shape_home(&mut self) -> io::Result<()> {
         let (base, stack) = (self.image_base(), self.layout.stack.clone());
         self.backing.punch(self.layout.extents[0].base..stack.start)?;
+        let unused = self.heap().end..self.layout.extents[0].range().end;
+        if !unused.is_empty() {
+            self.backing.punch(unused)?;
+        }
+        self.layout.free().runs().iter().for_each(|run| self.backing.note_free(run.clone()));
         if self.has_executable_stack() {
             self.backing.protect(stack, Access::PLAIN.protection | libc::PROT_EXEC)?;
         }
@@ -187,6 +198,17 @@ impl Space {
                 |file, offset| self.backing.map_code(window, file, offset),
             )
         })
+    }
+
+    /// The part of its home that is for data and mappings.
+    fn heap(&self) -> Range<u64> {
+        self.files.image.heap_in(self.layout.extents[0], self.image_base())
+    }
+
+    /// Has the addresses that are free by now fault when they are touched.
+    #[inline]
+    pub fn fence_freed(&mut self) -> io::Result<()> {
+        self.backing.fence_freed()
     }
 
     pub fn into_memory(self) -> (Backing, PageSet) {
@@ -276,6 +298,7 @@ impl Space {
         if range.is_empty() {
             return Ok(());
         }
+        self.backing.occupy(range.clone())?;
         self.layout.take_addresses(range.clone());
         self.record(range, access, Access::PLAIN)
     }
@@ -289,6 +312,7 @@ impl Space {
                 self.backing.protect(part.clone(), Access::PLAIN.protection)?;
             }
             self.backing.discard(part.clone())?;
+            self.backing.note_free(part.clone());
             self.layout.give_addresses(part);
         }
         Ok(())
@@ -358,6 +382,7 @@ impl Space {
     }
 
     pub fn take_block(&mut self, free: Range<u64>) -> io::Result<Block> {
+        self.backing.occupy(free.clone())?;
         self.make_zeros(free.clone())?;
         self.layout.gaps.take(free.clone());
         self.layout.used_bytes += free.end - free.start;
@@ -380,6 +405,7 @@ impl Space {
         self.lift_guards(block.addresses(), libc::PROT_WRITE);
         self.layout.used_bytes -= block.len();
         self.layout.gaps.give(block.0.clone());
+        self.backing.note_free(block.0.clone());
         self.backing.discard(block.0)
     }
 }
@@ -398,6 +424,14 @@ impl Layout {
     fn ranges(&self) -> impl Iterator<Item = Range<u64>> {
         let fixed = Some(self.fixed.used.clone()).filter(|used| !used.is_empty());
         self.extents.iter().map(|extent| extent.range()).chain(fixed)
+    }
+
+    /// The addresses that hold nothing, though they may be reserved for a family.
+    fn free(&self) -> PageSet {
+        let reserved = self.families.reserved.values().flat_map(|set| set.runs().to_vec());
+        let reserved = reserved.chain(self.ranges().skip(self.extents.len()));
+        let mapped = self.regions.within(0..u64::MAX).map(|(range, _)| range).collect();
+        self.gaps.all().chain(reserved).collect::<PageSet>().difference(&mapped)
     }
 
     /// Whether `range` is free, and reserved for nobody.

@@ -64,6 +64,10 @@ impl Regions {
         self.map.is_empty()
     }
 
+    pub fn count(&self) -> u64 {
+        self.map.len() as u64
+    }
+
     /// At how many addresses a region that is not plain begins or ends. Each splits a mapping.
     pub fn count_splits(&mut self) -> u64 {
         let splits = self.splits.unwrap_or_else(|| {

@@ -65,6 +65,7 @@ impl Space {
             return Ok(());
         }
         self.unmap(range.clone())?;
+        self.backing.occupy(range.clone())?;
         self.layout.take_addresses(range.clone());
         self.layout.regions.insert(range.clone(), access);
         self.list_windows();

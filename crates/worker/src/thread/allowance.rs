@@ -38,6 +38,7 @@ impl Thread {
     /// About how many of the worker's mappings it takes, or soon will.
     pub fn mappings(&mut self) -> u64 {
         self.program.files.cache().make_way().expect("emptying the cache only joins mappings");
+        crate::space::make_way_for(self.program.page.mappings.load(Relaxed));
         match self.space.mappings() {
             0 => 0,
             taken => taken.max(self.program.allowance().unwrap_or(0)),

@@ -1,7 +1,7 @@
 //! Starts a thread. A static program is loaded at once. One that has an image is executed as the
 //! thread's first step, since that may have to wait for memory.
 
-use super::{Budget, Next, Program, State, Thread, linux, start::Start};
+use super::{Budget, Next, Program, State, Thread, linux, start, start::Start};
 use crate::cpu::Registers;
 use crate::program::OWN_PROCESS_BYTES;
 use crate::space::{Backing, Space};
@@ -19,7 +19,8 @@ impl Thread {
         let home = *extents.first().ok_or_else(|| io::Error::other("it has no extent"))?;
         let (job, image) = (&program.job, &program.files.image);
         let start = Start::of_job(job, io.me());
-        let mut space = Space::new(&program.files, backing, home, start.stack_bytes())?;
+        let random = start::random_for_layout(job, io.me().0);
+        let mut space = Space::new(&program.files, backing, home, start.stack_bytes(), random)?;
         if job.spec.has_fixed_programs() {
             space.add_overhead(OWN_PROCESS_BYTES as i64);
         }
@@ -30,7 +31,13 @@ impl Thread {
             (Registers::at_entry(0, base), Next::Execute)
         } else {
             space.load_data()?;
-            let stack_pointer = start.write(&mut space, base, &mut process, (image, base), 0);
+            let stack_pointer = start.write(
+                &mut space,
+                base - start::padding_bytes(job),
+                &mut process,
+                (image, base),
+                0,
+            );
             (Registers::at_entry(base + image.entry, stack_pointer), Next::Resume)
         };
         io.set_size(job.bare_bytes());

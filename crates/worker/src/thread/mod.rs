@@ -495,6 +495,9 @@ impl Thread {
             Next::Resume => {
                 self.refresh_views(fx)?;
                 self.space.apply_guards()?;
+                if self.behaves_as(Behaviour::V3) {
+                    self.space.fence_freed()?;
+                }
                 return Ok(true);
             }
             Next::AwaitPage(address) => {

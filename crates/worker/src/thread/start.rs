@@ -23,6 +23,16 @@ pub struct Start {
     pub has_vdso: bool,
 }
 
+/// Programs seed themselves from addresses, so those differ from job to job.
+pub fn random_for_layout(job: &Job, nth: u64) -> Option<u64> {
+    (job.behaviour >= Behaviour::V3).then(|| xxhash_rust::xxh3::xxh3_64_with_seed(&job.seed, !nth))
+}
+
+/// What is left unused at a stack's end. It is the same in all of a job's threads, as their [template](super::template) needs.
+pub fn padding_bytes(job: &Job) -> u64 {
+    random_for_layout(job, u64::MAX - 1).map_or(0, |it| it % (PAGE_BYTES / 16) * 16)
+}
+
 impl Start {
     pub fn of_job(job: &Job, me: ThreadId) -> Self {
         let spec = &job.spec;

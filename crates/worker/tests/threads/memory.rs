@@ -118,6 +118,8 @@ async fn a_worker_counts_its_threads_mappings_as_the_kernel_does() {
     let maps = std::fs::read_to_string(format!("/proc/{}/maps", rig.worker(0).pid())).unwrap();
     let start = |line: &str| u64::from_str_radix(line.split('-').next().unwrap(), 16).unwrap();
     let mappings = maps.lines().filter(|line| EXTENT_SPACE.contains(&start(line))).count() as u64;
+    // Each has one fence, above its break, which would make way and so is not counted.
+    let mappings = mappings - 5 * 2;
     let deadline = Instant::now() + PATIENCE;
     while rig.worker(0).load().mappings != mappings {
         assert!(Instant::now() < deadline, "{:?} against {maps}", rig.worker(0).load());

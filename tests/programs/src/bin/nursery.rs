@@ -6,6 +6,8 @@
 use std::time::Duration;
 use test_programs::{mix, pattern};
 
+/// Homes lie at random above this, until a leak has filled that part.
+const SCATTERED_FROM: u64 = 68 << 40;
 const LITTER: u64 = 8;
 const LITTERS_PER_LINE: u64 = 16;
 const TOUCHED_BYTES: usize = 64 << 10;
@@ -35,7 +37,7 @@ fn main() {
                 for (seed, child) in litter {
                     let (found, end) = child.join().unwrap();
                     assert_eq!(found, digest(&pattern(seed, TOUCHED_BYTES)));
-                    highest = highest.max(end);
+                    highest = highest.max(if end < SCATTERED_FROM { end } else { 0 });
                 }
             }
             println!("born {} highest {highest}", LITTER * LITTERS_PER_LINE);

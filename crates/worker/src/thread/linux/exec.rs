@@ -154,7 +154,7 @@ impl Thread {
                 .commands
                 .insert(self.system.processes.running.number, Command::new(path, &start.args));
         }
-        let stack_end = self.stack().end;
+        let stack_end = self.stack().end - crate::thread::start::padding_bytes(&self.program.job);
         let (space, process) = (&mut self.space, &mut self.state.process);
         let stack_pointer =
             start.write(space, stack_end, process, (&program.image, base), loader_base);
