@@ -22,7 +22,7 @@ had *started* with a wrong clock did the same harm with no jump at all. All four
 `CLOCK_BOOTTIME` is slewed by NTP just as the wall clock is, so ignoring the wall clock costs no drift. Two machines that
 disagree have no majority. For that case a thread that knows a later time than its node's runs on from there, so that its clock
 never stands still. That lead is not in the thread's record. If it were, it would grow with each trip between the two nodes.
-With no majority, a sleep can still end early when its thread moves to the node that is ahead.
+With no majority, a sleep could still end early when its thread moved to the node that was ahead, until [sleeps got a count of their own](bugs/wall-clocks-end-sleeps.md).
 
 A leader that was paused finds every heartbeat old by the same amount, which looks like a majority. So a result must come twice
 in a row, and a node ignores an answer that took over half a second.

@@ -51,6 +51,7 @@ pub mod purse;
 pub mod readahead;
 pub mod recovery;
 pub mod reservation;
+pub mod steady_time;
 pub mod suspension;
 pub mod thread_io;
 pub mod time;

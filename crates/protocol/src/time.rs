@@ -4,23 +4,23 @@
 //! steady clock, which cannot jump. It changes its time only towards what most machines' wall clocks
 //! agree on. The leader works that out from the nodes' heartbeats.
 //!
-//! A thread's clock never goes back, so a wrong time would stay in it. A node that has just started
+//! A thread's wall clock never goes back, so a wrong time would stay in it. A node that has just started
 //! therefore takes no thread until its time is *confirmed*, or there is no way to tell.
 //!
-//! Nothing that is promised depends on this. Leases are counted on steady clocks alone.
+//! Nothing that is promised depends on this. Leases and sleeps are counted on [steady](crate::steady_time) clocks alone.
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// Clocks that are this close agree. It is far more than a heartbeat takes to arrive.
-const TOLERANCE: Duration = Duration::from_secs(2);
+pub const TOLERANCE: Duration = Duration::from_secs(2);
 /// An answer that took longer than this says too little about the time.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// A heartbeat that seems to have waited longer than this shows that a steady clock has stood still.
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
 /// A smaller correction could be the noise of measuring.
-const LEAST_CORRECTION: Duration = Duration::from_millis(100);
+pub const LEAST_CORRECTION: Duration = Duration::from_millis(100);
 
 /// One moment, on a machine's steady clock and as a time since the Unix epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

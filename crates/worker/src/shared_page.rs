@@ -12,6 +12,7 @@ use rustix::mm::{MapFlags, ProtFlags};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::*, fence};
 use std::{io, ops::Deref, ptr, time::Duration};
+use tidewater_protocol::steady_time::Anchor;
 
 #[repr(C)]
 #[derive(Debug)]
@@ -70,6 +71,7 @@ pub struct Fields {
     pub calm_round_ms: AtomicU64,
     pub chute: Chute,
     pub clean_spans: CleanSpans,
+    anchor: AtomicU64,
 }
 
 // `tests/programs/native/hostile.c` writes to this word.
@@ -88,6 +90,15 @@ impl Fields {
     /// The node's time when the lease clock read zero, in nanoseconds since the Unix epoch.
     pub fn clock_origin_ns(&self) -> u64 {
         self.clock_origin_ns.load(Relaxed)
+    }
+
+    pub fn set_anchor(&self, anchor: Anchor) {
+        self.anchor.store(anchor.0, Relaxed);
+    }
+
+    /// That of the lease clock.
+    pub fn anchor(&self) -> Anchor {
+        Anchor(self.anchor.load(Relaxed))
     }
 
     pub fn set_rate(&self, cpus: f64) {

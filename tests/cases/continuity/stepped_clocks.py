@@ -9,12 +9,12 @@ NAPPER = build(Path(__file__).with_name("napper.c"))
 
 
 class SteppedCluster(Cluster):
-    def __init__(self):
-        super().__init__(nodes=3)
+    def __init__(self, nodes=3, only=None):
+        super().__init__(nodes=nodes)
         self.step_file, shim = SCRATCH / "step", SCRATCH / "stepped-clock.so"
         subprocess.run(["gcc", "-shared", "-fPIC", Path(__file__).with_name("stepped-clock.c"), "-o", shim], check=True)
         self.step_file.write_bytes(bytes(8))
-        self.env = {name: {"LD_PRELOAD": str(shim), "CLOCK_STEP": str(self.step_file)} for name in self.commands}
+        self.env = {name: {"LD_PRELOAD": str(shim), "CLOCK_STEP": str(self.step_file)} for name in only or self.commands}
 
     def step(self, seconds):
         with self.step_file.open("r+b") as file:

@@ -8,7 +8,7 @@ from rig import Cluster, build, cannot_tell, until, verdict
 program = build(Path(__file__).with_name("wild.c"), "-fno-stack-clash-protection")
 WAYS = ["unmapped", "shared", "remapped", "break", "forked", "index", "frame", "moved"]
 for how in WAYS:
-    subprocess.run([program, how], capture_output=True).returncode == -11 or cannot_tell(f"{how} does not fault natively")
+    subprocess.run([program, how], check=False, capture_output=True).returncode == -11 or cannot_tell(f"{how} does not fault natively")
 with Cluster(nodes=2) as cluster:
     cluster.call("drain", "node1")
     jobs = {how: cluster.detach("-n", 2, program, "--", how) for how in WAYS}

@@ -19,6 +19,7 @@ use tidewater_protocol::cells::Cells;
 use tidewater_protocol::entry::Entry;
 use tidewater_protocol::leases::Leases;
 use tidewater_protocol::lineage::Lineage;
+use tidewater_protocol::steady_time::SteadyClock;
 use tidewater_scheduler::Planner;
 
 type Entries = BTreeMap<JobId, Vec<(ThreadId, Entry)>>;
@@ -170,6 +171,7 @@ impl State {
             keep_ended_jobs: settings.keep_ended_jobs,
             forget_after: settings.forget_after,
             wall_clocks: Default::default(),
+            steady_clock: SteadyClock::starting(term, now),
             next_clock_count: now,
             address: settings.address.clone(),
             cells: Cells::new(settings.cell_nodes),

@@ -78,6 +78,7 @@ use tidewater_protocol::directory::{Directory, Outcome};
 use tidewater_protocol::holders::Roster;
 use tidewater_protocol::ledger::Ledger;
 use tidewater_protocol::lineage::{Lineage, Position};
+use tidewater_protocol::steady_time::SteadyClock;
 use tidewater_protocol::time::Majority;
 
 const HOUSEKEEPING_EVERY: Duration = Duration::from_secs(600);
@@ -113,6 +114,7 @@ pub struct State {
     keep_ended_jobs: Option<Duration>,
     forget_after: Duration,
     wall_clocks: Majority,
+    steady_clock: SteadyClock,
     next_clock_count: Duration,
     address: String,
     cells: Cells,

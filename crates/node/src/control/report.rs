@@ -56,6 +56,7 @@ impl Session {
             },
             unfit_for: self.unfit.report(),
             control: ControlReport {
+                steady_time: self.node.clock.steady().at(tidewater_worker::lease_clock()),
                 awaits_time: !self.node.clock.is_confirmed(),
                 reached: self.pings.reached(),
                 unreached: self.pings.unreached(),
@@ -172,6 +173,10 @@ impl Session {
         if advice.has_news {
             self.sync.request();
         }
+        advice
+            .steady_time
+            .into_iter()
+            .for_each(|(time, asked_at)| self.on_steady_time(time, asked_at));
         self.on_time_advice(advice.agreed_time, advice.clock_is_in_doubt);
         self.members_version = advice.members_version;
         if self.roster.set_bad_disks(advice.bad_disks) || !advice.members.is_empty() {

@@ -114,6 +114,7 @@ impl Session {
         let timer_slack = crate::cpu::timer_slack(self.node.spec.cpus);
         let runners = if owner.is_some() { 1 } else { self.node.spec.cpus.ceil() as usize };
         let short_slices = crate::cpu::wants_short_slices(self.node.spec.cpus);
+        let anchor = self.node.clock.steady().anchor();
         let (clock_origin, machine) = (self.node.clock.origin(), self.node.spec.machine.clone());
         self.fetch_files_if_missing(job);
         let mail_debt_bytes = self.mail_debts.elsewhere_bytes(job);
@@ -160,6 +161,7 @@ impl Session {
             }
         };
         worker.process.set_clock_origin(clock_origin);
+        worker.process.set_anchor(anchor);
         worker.process.set_machine(&machine);
         worker.process.set_lease(deadline);
         sender.send(ToWorker::Recoveries(hosted.recoveries.count));

@@ -164,6 +164,22 @@ impl ThreadIo {
         })
     }
 
+    /// A number that only some runs have, as a replay finds out. Once there is none, [`Self::try_clock`] must follow.
+    pub fn try_observe_before_clock(
+        &mut self,
+        value: Option<u64>,
+        fx: &mut Effects,
+    ) -> Poll<Option<u64>> {
+        self.call(fx, |io, fx| {
+            let value = match ready!(io.replayed(fx)) {
+                Some(Entry::Observed(logged)) => Some(logged),
+                Some(_) => None,
+                None => value,
+            };
+            Poll::Ready(value.inspect(|&it| _ = io.commit(Entry::Observed(it))))
+        })
+    }
+
     /// Sends the log to its holders, though nothing waits for it.
     pub fn secure_log(&mut self, fx: &mut Effects) {
         self.step(fx, |io, _| io.need_certainty());

@@ -181,6 +181,11 @@ impl Worker {
         self.all().for_each(|it| it.page.set_clock_origin(origin));
     }
 
+    /// Ties [`lease_clock`] to the cluster's steady time.
+    pub fn set_anchor(&self, anchor: tidewater_protocol::steady_time::Anchor) {
+        self.all().for_each(|it| it.page.set_anchor(anchor));
+    }
+
     /// Passes the worker a link. `ToWorker::Link` must follow, if this succeeds.
     pub fn pass_link(&self, socket: impl AsFd, memory: Option<&LinkMemory>) -> io::Result<()> {
         let parts = [socket.as_fd()].into_iter().chain(memory.map(AsFd::as_fd));

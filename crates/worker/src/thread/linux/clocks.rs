@@ -1,9 +1,7 @@
 //! Clocks, sleeps and futexes.
 //!
-//! A thread has one clock, which serves as both the wall clock and the monotonic one. It shows the
-//! [node's time](tidewater_protocol::time), which does not follow a jump of the machine's own clock.
-//! If the thread already knows a later time, as after a move between two nodes that disagree, its
-//! clock runs on from there. It never goes back or stands still. Reading it is logged.
+//! A thread's clock is its monotonic one, on which all its sleeps and timers are counted. The wall clock is that
+//! [plus a lead](super::clock_setting). Neither goes back or stands still. Reading them is logged.
 //!
 //! A sleep tells the thread nothing, so no answer depends on logging it. But time that a crash takes
 //! back would have to be slept again, so every [`NOTED_SLEEP_NS`] of sleep the clock is put in the log.
@@ -28,7 +26,7 @@ const NOTED_SLEEP_NS: u64 = 10 * SECOND_NS;
 pub struct Clocks {
     /// The latest time that the thread has read, been captured at, or begun or ended a sleep at. It is past.
     known_ns: u64,
-    /// What its clock showed when this machine's steady one read zero. The node's own may be set back.
+    /// What its clock showed when this machine's steady one read zero. It is raised to keep the clock from going back.
     #[serde(skip)]
     origin_ns: Cell<u64>,
     /// When the sleep in hand ends.
@@ -55,15 +53,27 @@ impl Thread {
     /// What the thread's clock shows. It must not reach the thread except through the log.
     pub(super) fn peek_ns(&self) -> u64 {
         let (clocks, steady_ns) = (&self.state.process.clocks, lease_clock().as_nanos() as u64);
-        let least_ns =
-            self.program.page.clock_origin_ns().max(clocks.known_ns.saturating_sub(steady_ns));
-        clocks.origin_ns.update(|origin_ns| origin_ns.max(least_ns));
+        clocks
+            .origin_ns
+            .set(self.running_origin_ns().max(clocks.known_ns.saturating_sub(steady_ns)));
         steady_ns.saturating_add(clocks.origin_ns.get())
+    }
+
+    pub(super) fn running_origin_ns(&self) -> u64 {
+        self.state.process.clocks.origin_ns.get().max(self.clock_origin().as_nanos() as u64)
+    }
+
+    /// A replay has found that it set its clock so far ahead. It has seen only logged times.
+    pub(super) fn take_back_time(&mut self, excess: Duration) {
+        let clocks = &mut self.state.process.clocks;
+        clocks.known_ns = clocks.known_ns.saturating_sub(excess.as_nanos() as u64);
+        clocks.origin_ns.take();
     }
 
     /// Has the clock run on from now, wherever the thread goes on.
     pub(in crate::thread) fn keep_time(&mut self) {
         self.state.process.clocks.known_ns = self.peek_ns();
+        self.anchor_clock();
     }
 
     /// Counts a wait for a message as a sleep, if another fibre or a timer is due at `at_ns`.
@@ -110,7 +120,7 @@ impl Thread {
                 id => self.fibre_cpu_ns(id, fx)?,
             },
             ..0 | libc::CLOCK_PROCESS_CPUTIME_ID => self.cpu_ns(fx)?,
-            0..=libc::CLOCK_TAI => self.now_ns(fx)?,
+            0..=libc::CLOCK_TAI => self.now_ns(fx)? + self.lead_ns(clock),
             _ => return fail(libc::EINVAL),
         };
         self.space.put_words(into, &[ns / SECOND_NS, ns % SECOND_NS])?;
@@ -118,13 +128,13 @@ impl Thread {
     }
 
     pub(super) fn gettimeofday(&mut self, into: u64, zone: u64, fx: &mut Effects) -> Outcome {
-        let now = timeval(self.now_ns(fx)?);
+        let now = timeval(self.wall_ns(fx)?);
         self.put_if_wanted(zone, &[0])?;
         self.put_if_wanted(into, &now)
     }
 
     pub(super) fn time(&mut self, into: u64, fx: &mut Effects) -> Outcome {
-        let seconds = self.now_ns(fx)? / SECOND_NS;
+        let seconds = self.wall_ns(fx)? / SECOND_NS;
         self.put_if_wanted(into, &[seconds]).and(Ok(seconds))
     }
 
@@ -191,14 +201,14 @@ impl Thread {
         timeout: u64,
         fx: &mut Effects,
     ) -> Outcome {
-        let operation = operation & libc::FUTEX_CMD_MASK;
+        let (with_flags, operation) = (operation, operation & libc::FUTEX_CMD_MASK);
         if operation != libc::FUTEX_WAIT && operation != libc::FUTEX_WAIT_BITSET {
             return Ok(0);
         }
         if self.space.bytes(word, 4)? != expected.to_le_bytes() {
             return fail(libc::EAGAIN);
         }
-        match self.timeout(timeout)? {
+        match self.futex_timeout(with_flags, timeout)? {
             Some(time_ns) if operation == libc::FUTEX_WAIT => self.sleep_for(Some(time_ns), fx)?,
             Some(time_ns) => self.sleep_until(time_ns, fx)?,
             None => {
@@ -266,6 +276,7 @@ impl Thread {
     }
 
     pub(super) fn now_ns(&mut self, fx: &mut Effects) -> Outcome {
+        self.log_clock_setting(fx)?;
         let now_ns = ready(self.io.try_clock(self.peek_ns(), fx))?;
         self.state.process.clocks.known_ns = now_ns;
         Ok(now_ns)

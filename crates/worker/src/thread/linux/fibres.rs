@@ -621,16 +621,16 @@ impl Thread {
         fx: &mut Effects,
     ) -> Outcome {
         match operation & libc::FUTEX_CMD_MASK {
-            operation @ (libc::FUTEX_WAIT | libc::FUTEX_WAIT_BITSET) => {
+            command @ (libc::FUTEX_WAIT | libc::FUTEX_WAIT_BITSET) => {
                 if self.space.bytes(word, 4)? != value.to_le_bytes() {
                     return fail(libc::EAGAIN);
                 }
-                let time_ns = self.timeout(timeout)?;
+                let time_ns = self.futex_timeout(operation, timeout)?;
                 self.state.process.fibres.running.waited_at = value;
                 self.wait_as_fibre(
                     Awaited::Futex(word),
                     time_ns,
-                    operation == libc::FUTEX_WAIT_BITSET,
+                    command == libc::FUTEX_WAIT_BITSET,
                     fx,
                 )
             }

@@ -68,7 +68,8 @@ impl Thread {
         if self.system.file_times.untimed.is_empty() {
             return Ok(());
         }
-        let (now, times) = (super::timers::timespec(self.now_ns(fx)?), &mut self.system.file_times);
+        let (now, times) =
+            (super::timers::timespec(self.wall_ns(fx)?), &mut self.system.file_times);
         for node in std::mem::take(&mut times.untimed) {
             times.by_node.entry(node).or_insert([now; 3])[1..].fill(now);
         }
@@ -121,7 +122,7 @@ impl Thread {
         let node =
             self.lookup(path, flags | if is_descriptor { libc::AT_EMPTY_PATH } else { 0 })?;
         self.date_stores(&node, fx)?;
-        let (now, mut times) = (super::timers::timespec(self.now_ns(fx)?), self.times_of(&node));
+        let (now, mut times) = (super::timers::timespec(self.wall_ns(fx)?), self.times_of(&node));
         for (time, wanted) in times.iter_mut().zip(wanted.into_iter().chain([NOW])) {
             match wanted[1] as i64 {
                 libc::UTIME_OMIT => {}

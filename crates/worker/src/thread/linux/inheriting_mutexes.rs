@@ -18,15 +18,16 @@ impl Thread {
         fx: &mut Effects,
     ) -> Option<Outcome> {
         Some(match operation & libc::FUTEX_CMD_MASK {
-            libc::FUTEX_LOCK_PI | libc::FUTEX_LOCK_PI2 => self.lock_mutex(word, timeout, fx),
+            libc::FUTEX_LOCK_PI | libc::FUTEX_LOCK_PI2 => {
+                self.futex_timeout(operation, timeout).and_then(|it| self.lock_mutex(word, it, fx))
+            }
             libc::FUTEX_TRYLOCK_PI => self.try_lock_mutex(word),
             libc::FUTEX_UNLOCK_PI => self.unlock_mutex(word),
             _ => return None,
         })
     }
 
-    fn lock_mutex(&mut self, word: u64, timeout: u64, fx: &mut Effects) -> Outcome {
-        let until_ns = self.timeout(timeout)?;
+    fn lock_mutex(&mut self, word: u64, until_ns: Option<u64>, fx: &mut Effects) -> Outcome {
         match self.try_lock_mutex(word) {
             Err(Stop::Errno(libc::EAGAIN)) => {
                 self.set_mutex(word, self.mutex(word)? | FUTEX_WAITERS)?;

@@ -7,6 +7,7 @@ mod address_spaces;
 mod arrival;
 mod attributes;
 mod chunk_cache;
+mod clock_setting;
 mod clocks;
 mod compat;
 mod counter;
@@ -144,6 +145,9 @@ pub struct Additions {
     spinners: BTreeSet<u32>,
     /// The call in hand waits for the cache of chunks to give up its memory.
     pub must_shed_cache: bool,
+    clock_setting: clock_setting::ClockSetting,
+    /// Those that were made for the wall clock.
+    wall_timers: BTreeSet<timers::Key>,
 }
 
 /// What the kernel would keep for a lone process. The rest of several [`processes`] share some of it.

@@ -173,7 +173,10 @@ impl Thread {
 
     pub(super) fn timerfd_create(&mut self, clock: i32, flags: i32) -> Outcome {
         self.check_timer_clock(clock)?;
-        self.open_object(Object::Timer { expiries: 0 }, flags)
+        let descriptor = self.open_object(Object::Timer { expiries: 0 }, flags)?;
+        let key = self.timer_of_descriptor(descriptor)?;
+        self.note_timer_clock(key, clock);
+        Ok(descriptor)
     }
 
     pub(super) fn signalfd(

@@ -135,16 +135,19 @@ impl Thread {
     /// Deletes the running process's. Its alarm outlives `execve`.
     pub(super) fn delete_timers(&mut self, with_alarm: bool) {
         let me = self.system.processes.running.number;
-        self.system.timers.0.retain(|key, _| match *key {
+        let stays = |key: &Key| match *key {
             Key::Alarm { process } => process != me || !with_alarm,
             Key::Posix { process, .. } => process != me,
             Key::Descriptor { .. } => true,
-        });
+        };
+        self.system.timers.0.retain(|key, _| stays(key));
+        self.system.additions.wall_timers.retain(stays);
         self.note_next_expiry();
     }
 
     pub(super) fn delete_timer(&mut self, key: Key) -> Outcome {
         self.system.timers.0.remove(&key);
+        self.system.additions.wall_timers.remove(&key);
         self.note_next_expiry();
         Ok(0)
     }
@@ -159,11 +162,17 @@ impl Thread {
     ) -> Outcome<Setting> {
         let now_ns = self.call_time_ns(fx)?;
         self.expire_timers(now_ns);
+        let is_on_wall = self.system.additions.wall_timers.contains(&key);
+        let lead_ns = if is_on_wall { self.lead_ns(libc::CLOCK_REALTIME) } else { 0 };
         let timer = self.system.timers.0.entry(key).or_default();
         let old = [timer.period_ns, timer.at_ns.map_or(0, |at_ns| at_ns - now_ns)];
         if let Some([period_ns, first_ns]) = new {
-            let from_ns = if is_absolute { 0 } else { now_ns };
-            timer.at_ns = (first_ns > 0).then(|| from_ns.saturating_add(first_ns));
+            let at_ns = if is_absolute {
+                first_ns.saturating_sub(lead_ns)
+            } else {
+                now_ns.saturating_add(first_ns)
+            };
+            timer.at_ns = (first_ns > 0).then_some(at_ns);
             (timer.period_ns, timer.resting_until_ns, timer.overruns) = (period_ns, 0, 0);
             if let Key::Descriptor { object } = key {
                 *self.system.objects.get_mut(object) = Object::Timer { expiries: 0 };
@@ -256,7 +265,16 @@ impl Thread {
         }
         self.space.put(into, &id.to_le_bytes())?;
         self.system.timers.0.insert(Key::Posix { process, id }, timer);
+        self.note_timer_clock(Key::Posix { process, id }, clock);
         Ok(0)
+    }
+
+    pub(super) fn note_timer_clock(&mut self, key: Key, clock: i32) {
+        if super::clock_setting::is_wall_clock(clock)
+            && self.behaves_as(tidewater_model::Behaviour::V3)
+        {
+            self.system.additions.wall_timers.insert(key);
+        }
     }
 
     pub(super) fn posix_timer(&self, id: u64) -> Outcome<Key> {

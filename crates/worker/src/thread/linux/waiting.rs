@@ -156,7 +156,11 @@ impl Thread {
         }
         let time_ns = self.timeout(time)?.ok_or(Stop::Errno(libc::EFAULT))?;
         let is_relative = flags & libc::TIMER_ABSTIME == 0;
-        let timeout = if is_relative { Timeout::After(time_ns) } else { Timeout::At(time_ns) };
+        let timeout = if is_relative {
+            Timeout::After(time_ns)
+        } else {
+            Timeout::At(time_ns.saturating_sub(self.lead_ns(clock)))
+        };
         let slept = self.wait(Awaited::Time, timeout, libc::EINTR, fx);
         if matches!(slept, Err(Stop::Errno(_))) && is_relative && left != 0 {
             let left_ns = self.timeout_left_ns(time_ns, fx)?;
