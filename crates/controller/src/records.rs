@@ -158,6 +158,9 @@ pub struct History {
     /// Set once it has left the queue, if it was ever there.
     #[serde(default)]
     pub start: Option<Start>,
+    /// Set while it gives way to its tenant's other jobs, to what it had asked for.
+    #[serde(default)]
+    pub giving_way: Option<Amount>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

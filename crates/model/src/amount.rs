@@ -17,6 +17,16 @@ impl Amount {
         Self { threads: 0, bytes }
     }
 
+    /// The lesser of each part.
+    pub fn at_most(self, other: Self) -> Self {
+        self - (self - other)
+    }
+
+    /// The greater of each part.
+    pub fn at_least(self, other: Self) -> Self {
+        self + (other - self)
+    }
+
     pub fn fits_in(self, room: Self) -> bool {
         self.threads <= room.threads && self.bytes <= room.bytes
     }

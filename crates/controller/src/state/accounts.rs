@@ -12,7 +12,7 @@ use std::mem::take;
 use std::time::Duration;
 use tidewater_model::api::{STATUS_TIMED_OUT, UsageInfo};
 use tidewater_model::units::Elapsed;
-use tidewater_model::{Exit, JobId, SessionId, TenantId};
+use tidewater_model::{Amount, Exit, JobId, SessionId, TenantId};
 use tidewater_protocol::directory::Outcome;
 use tidewater_protocol::wire::control::Spent;
 
@@ -113,7 +113,9 @@ impl State {
             let is_due = uptime >= *job.unsaved.saved_at.get_or_insert(uptime) + every;
             to_save.extend((is_due && job.unsaved.usage != Usage::default()).then_some(id));
         }
-        sizes.into_iter().for_each(|(array, bytes)| self.note_task_size(array, bytes));
+        sizes
+            .into_iter()
+            .for_each(|(array, bytes)| self.note_task_size(array, Amount::bytes(bytes)));
         to_save.into_iter().for_each(|id| self.save_account(id));
         overdue.retain(|&(id, _)| self.may_run_on(id));
         for (id, limit) in overdue {

@@ -100,15 +100,13 @@ impl State {
             let (state, status, reason) = describe(outcome);
             (state, Some(status), reason)
         };
+        let suspend_requested = history.is_suspended && self.is_held_on_disk(id);
         let (state, exit_status, reason) = match (&history.end, tally) {
             (Some((outcome, _)), _) => ended(self.loss_of(id.into()).as_ref().unwrap_or(outcome)),
-            _ if history.is_queued && self.is_held_on_disk(id) => {
-                (api::JobState::Suspended, None, None)
-            }
+            _ if history.is_queued && suspend_requested => (api::JobState::Suspended, None, None),
             _ if history.is_queued => (api::JobState::Waiting, None, None),
             (_, Some(all)) if all.unplaced + all.suspended == all.living => {
-                let is_held =
-                    self.is_held_on_disk(id) && (all.unplaced == 0 || job.unplaceable.is_some());
+                let is_held = suspend_requested && (all.unplaced == 0 || job.unplaceable.is_some());
                 (
                     if is_held { api::JobState::Suspended } else { api::JobState::Waiting },
                     None,
@@ -134,7 +132,7 @@ impl State {
                 None => submission.job.spec.recovery.unwrap_or_default(),
             },
             threads: tally.map_or(0, |tally| tally.living),
-            suspend_requested: self.is_held_on_disk(id),
+            suspend_requested,
             suspended_threads: tally.map_or(0, |tally| tally.suspended),
             nodes: load.nodes,
             memory_bytes: load.memory_bytes,

@@ -156,9 +156,14 @@ impl State {
         // A job from the queue waits for quota throughout, and any other for what it had before a loss.
         let had_bytes = tally.recoveries.min(1) * account.meter.peak_bytes;
         self.ledger.set_patience(id, history.start.map_or(had_bytes, |_| u64::MAX));
+        self.ledger.set_may_give_way(id, self.may_run_on(id));
         self.ledger.set_admitted_with(id, *nodes);
         self.ledger.set_remains(id, tally.exited * job.bare_bytes());
-        if history.recoveries != tally.recoveries {
+        let has_new_loss = history.recoveries != tally.recoveries;
+        if let Some(task) = job.task {
+            self.note_task_size(task.array, entries.born);
+        }
+        if has_new_loss {
             let setback = self.set_back(id);
             self.change_history(id, |history| {
                 (history.recoveries, history.setback) = (tally.recoveries, setback)
@@ -169,6 +174,12 @@ impl State {
     /// As the ledger counts them.
     pub(super) fn counted_entries(&self, id: JobId, tally: Tally) -> Entries {
         let (job, mut entries) = (&self.jobs[&id], self.entries_of(id, tally));
+        if job.history.giving_way.is_some() {
+            let threads = tally.suspended;
+            entries.born -= Amount { threads, bytes: threads * job.submission.job.birth_bytes };
+            entries.suspended -= tally.held_suspended;
+            entries.on_disk_bytes = 0;
+        }
         entries.on_disk_bytes +=
             u64::from(job.lacks_room) * tally.unplaced * job.submission.job.birth_bytes;
         entries

@@ -122,8 +122,9 @@ impl State {
                 state.submission.job.tenant == tenant
                     && state.history.end.is_none()
                     && !state.history.is_queued
+                    && state.history.giving_way.is_none()
                     && !hopeless.contains_key(other)
-                    && self.ledger.awaited_quota_bytes(*other).is_none()
+                    && self.ledger.awaited_quota(*other).is_none()
             };
             (is_past && !self.jobs.iter().any(may_end)).then_some((job, submission, quota_bytes))
         });

@@ -4,11 +4,12 @@
 //!
 //! Invariants:
 //! - A job that would itself pass the quota never waits so.
-//! - Jobs do not wait for one another. Of those that would, the one that holds most is refused, so that few are.
+//! - Jobs do not wait for one another. Of those that would, the one that holds most *gives way*: it goes to disk,
+//!   where it holds no quota. It is refused only if it cannot.
 //! - What a job held when it lost threads goes to no other job while it is making up for that.
 
 use super::Ledger;
-use super::requests::ASKED_WITHIN;
+use super::requests::{ASKED_WITHIN, Asker};
 use crate::reservation::Class;
 use crate::wire::control::Want;
 use std::time::Duration;
@@ -16,8 +17,9 @@ use tidewater_model::{Amount, JobId, TenantId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct QuotaWait {
-    bytes: u64,
+    need: Amount,
     pub asked: Duration,
+    must_give_way: bool,
 }
 
 impl Ledger {
@@ -26,14 +28,47 @@ impl Ledger {
         self.pinned(job) + self.table.job_usage(job)[Class::MailRoom]
     }
 
-    /// The job's requests are patient for as long as they take it to no more than so much.
+    /// The job's requests are patient for as long as they take it to no more than so much. With no
+    /// limit, its spawns are too.
     pub fn set_patience(&mut self, job: JobId, bytes: u64) {
         self.jobs.entry(job).and_modify(|job| job.patient_bytes = bytes);
     }
 
+    pub fn set_may_give_way(&mut self, job: JobId, may_give_way: bool) {
+        self.jobs.entry(job).and_modify(|job| job.may_give_way = may_give_way);
+    }
+
+    /// The jobs that are to give way, each with what it has asked for.
+    pub fn take_deadlocked(&mut self) -> Vec<(JobId, Amount)> {
+        let take = |(&(_, job), wait): (&(TenantId, JobId), &mut QuotaWait)| {
+            std::mem::take(&mut wait.must_give_way).then_some((job, wait.need))
+        };
+        self.quota_waits.iter_mut().filter_map(take).collect()
+    }
+
+    /// Whether a job that has given way could have so much again, or all of a quota that is smaller.
+    pub fn may_come_back(&mut self, job: JobId, need: Amount) -> bool {
+        let tenant = self.jobs[&job].tenant;
+        let account = &self.accounts[&tenant];
+        let need = need.at_most(account.quota - self.pinned(job));
+        let want =
+            Want { tenant, job, need, extra: Amount::ZERO, first_asked: 0, is_essential: true };
+        if self.quota_waits.range(jobs_of(tenant)).any(|(it, _)| it.1 != job)
+            || self.doubt(account, &want).is_some()
+            || self.lack_of_workers(tenant, Asker::Submission(job), need.threads).is_some()
+        {
+            return false;
+        }
+        let left = self.left(tenant);
+        if !need.fits_in(left) && need.fits_in(left + self.releasable(Some(tenant))) {
+            self.recall(tenant);
+        }
+        need.fits_in(left)
+    }
+
     /// What the job's patient request waits for, if one does.
-    pub fn awaited_quota_bytes(&self, job: JobId) -> Option<u64> {
-        Some(self.quota_waits.get(&(self.jobs.get(&job)?.tenant, job))?.bytes)
+    pub fn awaited_quota(&self, job: JobId) -> Option<Amount> {
+        Some(self.quota_waits.get(&(self.jobs.get(&job)?.tenant, job))?.need)
     }
 
     /// The job is about to lose threads, which have taken `unsynced_bytes` of their node's spare quota.
@@ -55,31 +90,52 @@ impl Ledger {
         jobs.fold(Amount::ZERO, |sum, (&(_, job), &had)| sum + (had - self.pinned(job)))
     }
 
-    /// Whether a request that does not fit the quota should wait for other jobs.
+    /// Whether a request that does not fit the quota, or the allowance of workers, should wait for other jobs.
     pub(super) fn waits_for_quota(&mut self, want: &Want, now: Duration) -> bool {
-        let (quota, left) = (self.accounts[&want.tenant].quota, self.left(want.tenant));
-        let patient_bytes = self.jobs.get(&want.job).map_or(0, |it| it.patient_bytes);
-        let alone_bytes = (self.pinned(want.job) + want.need).bytes;
+        let quota = self.accounts[&want.tenant].quota;
+        let patience = match self.jobs.get(&want.job).map_or(0, |it| it.patient_bytes) {
+            u64::MAX => quota,
+            bytes => Amount::bytes(bytes.min(quota.bytes)),
+        };
+        let lacks_threads = want.need.threads > self.left(want.tenant).threads
+            || want.need.threads > 0 && self.is_past_allowed_workers(want.tenant);
+        let alone = self.pinned(want.job) + want.need;
         if !want.is_essential
-            || want.need.threads > left.threads
-            || alone_bytes > quota.bytes.min(patient_bytes)
+            || alone.bytes > patience.bytes
+            || lacks_threads && alone.threads > patience.threads
         {
             return false;
         }
-        let wait = QuotaWait { bytes: want.need.bytes, asked: now };
+        let wait = QuotaWait { need: want.need, asked: now, must_give_way: false };
         self.quota_waits.insert((want.tenant, want.job), wait);
 
-        // Whoever does not wait will end in time, and so will whoever then fits.
-        let waits = self.quota_waits.range(jobs_of(want.tenant));
-        let waits = waits.filter(|(_, it)| now < it.asked + ASKED_WITHIN);
-        let mut stuck =
-            Vec::from_iter(waits.map(|(&(_, job), it)| (it.bytes, self.pinned(job).bytes, job)));
-        stuck.sort_by(|a, b| b.cmp(a));
-        let mut held_bytes: u64 = stuck.iter().map(|it| it.1).sum();
-        while let Some((_, bytes, _)) = stuck.pop_if(|it| held_bytes + it.0 <= quota.bytes) {
-            held_bytes -= bytes;
+        let stuck = self.deadlocked(want.tenant, now).into_iter();
+        let largest = stuck.map(|job| (self.pinned(job).bytes, job)).max();
+        if largest.is_none_or(|it| it.1 != want.job) {
+            return true;
         }
-        stuck.iter().map(|&(_, bytes, job)| (bytes, job)).max().is_none_or(|it| it.1 != want.job)
+        let must_give_way = self.jobs[&want.job].may_give_way;
+        self.quota_waits.insert((want.tenant, want.job), QuotaWait { must_give_way, ..wait });
+        must_give_way
+    }
+
+    /// The jobs that wait for one another. Whoever does not wait will end in time, and so will whoever then fits.
+    fn deadlocked(&self, tenant: TenantId, now: Duration) -> Vec<JobId> {
+        let (quota, allowed_workers) = (self.accounts[&tenant].quota, self.allowed_workers(tenant));
+        let workers_of = |job| self.capacity.workers_for(self.jobs[&job].entries.born.threads);
+        let waits = self.quota_waits.range(jobs_of(tenant));
+        let waits = waits.filter(|(_, it)| now < it.asked + ASKED_WITHIN);
+        let mut stuck = Vec::from_iter(waits.map(|(&(_, job), it)| (job, it.need)));
+        loop {
+            let held = stuck.iter().fold(Amount::ZERO, |sum, it| sum + self.pinned(it.0));
+            let workers: u64 = stuck.iter().map(|it| workers_of(it.0)).sum();
+            let fits = |(_, need): &mut (JobId, Amount)| {
+                need.fits_in(quota - held) && (need.threads == 0 || workers <= allowed_workers)
+            };
+            if stuck.extract_if(.., fits).count() == 0 {
+                return stuck.into_iter().map(|(job, _)| job).collect();
+            }
+        }
     }
 
     /// What the job would take with all its threads in memory, and all else released.

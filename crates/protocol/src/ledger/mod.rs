@@ -92,6 +92,7 @@ struct JobAccount {
     /// How many nodes there were when it was admitted.
     admitted_with: Option<u64>,
     patient_bytes: u64,
+    may_give_way: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]

@@ -124,7 +124,8 @@ impl Ledger {
             ));
         }
         if let Some(reason) = self.lack_of_workers(want.tenant, asker, want.need.threads) {
-            return Grant::Refused(reason);
+            let waits = self.waits_for_quota(want, now);
+            return if waits { Grant::Later(Awaited::Quota) } else { Grant::Refused(reason) };
         }
         if let Some(awaited) = self.doubt(account, want) {
             return Grant::Later(awaited);
@@ -164,7 +165,7 @@ impl Ledger {
     }
 
     /// Why the request must wait whatever the table says.
-    fn doubt(&self, account: &Account, want: &Want) -> Option<Awaited> {
+    pub(super) fn doubt(&self, account: &Account, want: &Want) -> Option<Awaited> {
         if want.need.threads > 0 && account.has_too_many_remains() {
             return Some(Awaited::Remains);
         }

@@ -52,6 +52,14 @@ impl Ledger {
         }
     }
 
+    pub(super) fn allowed_workers(&self, tenant: TenantId) -> u64 {
+        self.accounts[&tenant].quota.bytes / WORKER_BYTES + FREE_WORKERS + self.capacity.nodes
+    }
+
+    pub(super) fn is_past_allowed_workers(&self, tenant: TenantId) -> bool {
+        self.accounts[&tenant].workers > self.allowed_workers(tenant)
+    }
+
     /// Why the tenant may not have more threads. A node does not say which job it wants them for, so
     /// spawns are refused only once earlier ones have passed the allowance.
     pub(super) fn lack_of_workers(
@@ -61,10 +69,10 @@ impl Ledger {
         threads: u64,
     ) -> Option<String> {
         let account = &self.accounts[&tenant];
-        let spare_workers = account.quota.bytes / WORKER_BYTES + FREE_WORKERS;
+        let allowed = self.allowed_workers(tenant);
+        let spare_workers = allowed - self.capacity.nodes;
         let is_new_job = matches!(asker, Asker::Submission(_));
         let more = if is_new_job { self.capacity.workers_for(threads) } else { 0 };
-        let allowed = spare_workers + self.capacity.nodes;
         let (name, workers) = (&account.name, account.workers + more);
         let is_past = threads > 0 && workers > allowed;
         (is_past && (is_new_job || !self.fits_as_admitted(tenant, spare_workers))).then(|| {

@@ -62,7 +62,7 @@ pub struct Waiter {
     pub count: u64,
     /// What each needs to start, and how much more it is expected to ask for.
     pub need: Amount,
-    pub growth_bytes: u64,
+    pub growth: Amount,
     /// What each task is expected to want. A job that is no array waits for no CPU.
     pub cpus: Option<f64>,
 }
@@ -221,6 +221,6 @@ impl Tenant {
 
 impl Waiter {
     fn grown(&self) -> Amount {
-        self.need + Amount::bytes(self.growth_bytes)
+        self.need + self.growth
     }
 }

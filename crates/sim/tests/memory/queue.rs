@@ -128,7 +128,7 @@ fn snapshot(ledger: &Ledger, jobs: &BTreeMap<JobId, Job>) -> Snapshot {
             left,
             ..Tenant::default()
         });
-        tenant.left -= Amount::bytes(ledger.awaited_quota_bytes(id).unwrap_or(0));
+        tenant.left -= ledger.awaited_quota(id).unwrap_or_default();
         let waiter = Waiter { job: id, since: id.0, count: 1, need: BIRTH, ..Waiter::default() };
         tenant.waiting.extend(job.is_queued.then_some(waiter));
     }

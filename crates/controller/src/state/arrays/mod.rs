@@ -13,7 +13,7 @@ use super::{JobState, State};
 use crate::clock;
 use crate::records::{Key, Submission, TaskEnd, Terms};
 use std::mem::take;
-use tidewater_model::{INDEX_VARIABLE, Job, JobId, JobRef, Task};
+use tidewater_model::{Amount, INDEX_VARIABLE, Job, JobId, JobRef, Task};
 use tidewater_protocol::directory::Outcome;
 use tidewater_protocol::ending::Event;
 use tidewater_protocol::wire::control::Want;
@@ -52,13 +52,13 @@ impl State {
         let Some(task) = self.jobs.get(&want.job).and_then(|it| it.submission.job.task) else {
             return;
         };
-        let more_bytes = self.ledger.awaited_quota_bytes(want.job).unwrap_or(0);
-        self.note_task_size(task.array, self.ledger.held_by(want.job).bytes + more_bytes);
+        let more = self.ledger.awaited_quota(want.job).unwrap_or_default();
+        self.note_task_size(task.array, self.ledger.held_by(want.job) + more);
     }
 
-    pub(super) fn note_task_size(&mut self, array: JobId, bytes: u64) {
+    pub(super) fn note_task_size(&mut self, array: JobId, size: Amount) {
         let tasks = self.tasks_mut(array);
-        tasks.largest_bytes = tasks.largest_bytes.max(bytes);
+        tasks.largest = tasks.largest.at_least(size);
     }
 
     /// How users name a job that nodes know by this id.

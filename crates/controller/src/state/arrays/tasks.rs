@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::api::{STATUS_CANCELLED, TaskCounts};
-use tidewater_model::{Array, Exit, JobId};
+use tidewater_model::{Amount, Array, Exit, JobId};
 use tidewater_protocol::directory::Outcome;
 
 /// So many ended tasks share a record, so that a whole array is quick to load and to delete.
@@ -30,7 +30,7 @@ pub struct Tasks {
     /// The serial of the last start.
     pub last_serial: u64,
     /// The most that this leader has seen a task hold, or ask for within the quota.
-    pub largest_bytes: u64,
+    pub largest: Amount,
     /// A moving average of the CPU time of those that have ended.
     pub recent_cpu: Option<Duration>,
     /// No task before this position is queued.
@@ -51,7 +51,7 @@ impl Tasks {
             running,
             pages,
             last_serial,
-            largest_bytes: 0,
+            largest: Amount::ZERO,
             recent_cpu,
             next,
             succeeded,

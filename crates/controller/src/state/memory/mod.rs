@@ -3,6 +3,7 @@
 //! Invariant: no plan is made from a report that does not show the last plan's orders, unless its node has
 //! fallen silent. Otherwise memory would be freed twice for one request, or be given out twice.
 
+mod giving_way;
 mod remains;
 mod snapshot;
 mod waits;
@@ -72,9 +73,11 @@ impl State {
         self.may_run_on(job) || self.jobs[&job].history.is_queued && !self.jobs[&job].is_stopped()
     }
 
-    /// Whether its user wants the job on disk.
+    /// Whether the job is to stay on disk, for its user or because it gives way.
     pub(super) fn is_held_on_disk(&self, job: JobId) -> bool {
-        self.jobs.get(&job).is_some_and(|it| it.history.is_suspended) && self.may_be_suspended(job)
+        let history = self.jobs.get(&job).map(|it| &it.history);
+        history.is_some_and(|it| it.is_suspended || it.giving_way.is_some())
+            && self.may_be_suspended(job)
     }
 
     /// Whether such a job's lost threads are left on disk, since there may be no room to restore them first.
@@ -95,8 +98,10 @@ impl State {
         self.ledger.expire(self.now);
         if self.now >= self.memory.next_review {
             self.memory.next_review = self.now + REVIEW_EVERY;
+            self.bring_jobs_back();
             self.review_orders();
         }
+        self.end_quota_deadlocks();
         let plan = match self.take_snapshot() {
             Some(snapshot) => {
                 let plan = self.memory.shares.plan(&snapshot);

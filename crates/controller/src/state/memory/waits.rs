@@ -8,7 +8,12 @@ use tidewater_protocol::reservation::{Awaited, Class};
 
 impl State {
     pub(in crate::state) fn why_suspended(&self, job: JobId, tally: Tally) -> Option<String> {
-        if self.is_held_on_disk(job) {
+        if self.need_to_come_back(job).is_some() {
+            return Some(format!(
+                "it has made way on disk, with no work lost, and {}",
+                describe(Awaited::Quota)
+            ));
+        } else if self.is_held_on_disk(job) {
             return Some(match tally.living - tally.suspended - tally.unplaced {
                 0 => format!("it is suspended, and goes on after `tidewater resume {job}`"),
                 left => format!("it is being suspended, and {left} threads have yet to be saved"),

@@ -41,19 +41,19 @@ impl State {
                 tenant.short = Some(Short { job: id, since, spare_bytes });
             }
             let held = self.ledger.held_by(id);
-            let mut growth_bytes = self.ledger.awaited_quota_bytes(id).unwrap_or(0);
+            let awaited = self.need_to_come_back(id).or(self.ledger.awaited_quota(id));
+            let mut growth = awaited.unwrap_or_default();
             if let Some(task) = job.submission.job.task.filter(|_| !job.history.is_suspended) {
                 let array = &self.jobs[&task.array];
-                growth_bytes =
-                    growth_bytes.max(expected_bytes(array, tenant).saturating_sub(held.bytes));
+                growth = growth.at_least(expected_size(array, tenant) - held);
                 tenant.task_cpus += wanted_cpus(array, job, load);
                 // More tasks would only take the memory that these wait for.
                 let lacks_room = tally.unplaced + tally.suspended > 0
                     || load.is_cramped
+                    || awaited.is_some()
                     || self.ledger.awaited(id, self.now).is_some();
                 short_arrays.extend(lacks_room.then_some(task.array));
             }
-            let growth = Amount::bytes(growth_bytes);
             tenant.left -= growth;
             tenant.started.extend(job.history.start.map(|_| (since, held + growth)));
         }
@@ -127,18 +127,17 @@ fn waiter(job: &JobState, tenant: &Tenant) -> Waiter {
         since: job.submission.serial.max(job.tasks.as_ref().map_or(0, |it| it.last_serial)),
         count: job.startable(),
         need,
-        growth_bytes: expected_bytes(job, tenant).saturating_sub(need.bytes),
+        growth: expected_size(job, tenant) - need,
         cpus: job.tasks.is_some().then(|| expected_cpus(job)),
     }
 }
 
 /// Tasks that outgrew the quota together could block one another, so each is taken to be like the largest so far.
-fn expected_bytes(array: &JobState, tenant: &Tenant) -> u64 {
-    let seen_bytes = array.tasks.as_ref().map_or(0, |it| it.largest_bytes);
-    match tenant.quota.bytes {
-        u64::MAX => 0,
-        quota_bytes => array.account.meter.peak_bytes.max(seen_bytes).min(quota_bytes),
-    }
+fn expected_size(array: &JobState, tenant: &Tenant) -> Amount {
+    let seen = array.tasks.as_ref().map_or(Amount::ZERO, |it| it.largest);
+    let if_set = |quota| if quota == u64::MAX { 0 } else { quota };
+    let most = Amount { threads: if_set(tenant.quota.threads), bytes: if_set(tenant.quota.bytes) };
+    seen.at_least(Amount::bytes(array.account.meter.peak_bytes)).at_most(most)
 }
 
 /// Until it is reported, a task counts for the part of that time which recent ones would have spent computing.
