@@ -17,6 +17,8 @@ with Cluster(nodes=3, memory="600MiB") as cluster:
     cluster.call("wait", job, limit=min(down_s, 50))
     listed = cluster.call("jobs")[1]
     cluster.call("wait", job, limit=max(down_s - 50, 1))
+    if not until(lambda: any(it["id"] == job and (it["waiting"] or it["exit_status"] is not None) for it in cluster.listing("jobs")), 10):
+        verdict(False, "the job no longer says why it waits")
     cluster.start("node2")
     status = cluster.call("wait", job, limit=60)[0]
     _, out, err = cluster.call("logs", job)
