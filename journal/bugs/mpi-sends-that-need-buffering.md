@@ -14,8 +14,7 @@ And a standstill let go only one pair of ranks' messages, so the job stood still
 A standstill proves that the program is wrong. Every frame now passes that on, with the length of the message, and a rank that has heard it lets such sends go as soon as they stall.
 All times are read from the logged clock, so a replay decides the same.
 
-**What is left.** A receiver that waits for one named rank hears nobody else, so its sender still hangs if that rank polls (`unsafe-send-behind-a-poll.py`). To the sender this looks
-exactly like a right program that collects in order behind a late rank. If it sent regardless, that program would again fill its quota, which is the worse bug.
+A receiver that waits for a rank that polls needed [another fix](mpi-send-behind-a-poll.md).
 
 **Test.** `tests/cases/mpi/unsafe-send-beside-a-poll.py` and `all-send-first.py`.
 

@@ -4,6 +4,7 @@
 //! oldest such message. A message has its place in that order from the moment that it is started,
 //! whenever its payload follows.
 
+mod behind_a_poll;
 mod flow;
 mod overflow;
 mod parting;
@@ -17,6 +18,7 @@ use crate::table::{Global, Table};
 use crate::wire::{self, Envelope, Parting, Serial, Wire};
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
+use behind_a_poll::Waiters;
 use core::time::Duration;
 use flow::Link;
 use progress::{Duties, Goal, Polls};
@@ -31,6 +33,7 @@ pub static ENGINE: Global<Engine> = Global::new(Engine {
     pulled_ranks: 0,
     duties: Duties::new(),
     polls: Polls::new(),
+    waiters: Waiters::new(),
     parting: None,
     links_synchronous_sends: false,
     links_cancel: false,
@@ -68,6 +71,13 @@ pub enum Peer {
 }
 
 impl Peer {
+    fn ranks(&self) -> Vec<u32> {
+        match self {
+            Self::AnyOf(group) => Vec::from_iter(group.members()),
+            _ => Vec::from_iter(self.rank()),
+        }
+    }
+
     fn rank(&self) -> Option<u32> {
         if let Self::Rank(rank) = *self { Some(rank) } else { None }
     }
@@ -144,6 +154,7 @@ pub struct Engine {
     pulled_ranks: usize,
     duties: Duties,
     polls: Polls,
+    waiters: Waiters,
     /// Set once this rank is leaving.
     parting: Option<Parting>,
     /// Any rank may be waiting for a posted receive here, however short.

@@ -87,6 +87,8 @@ pub enum Frame {
     Farewell(Parting),
     /// A step of the barrier in which ranks leave.
     LastBarrier,
+    /// The sender polls in vain, or waits behind a rank that does. It answers one [`Frame::Watch`].
+    Polling,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,6 +130,7 @@ impl Frame {
             Self::Watch => (10, [0; 4]),
             Self::Farewell(it) => (11, [0, it.is_exiting.into(), it.has_receives.into(), 0]),
             Self::LastBarrier => (12, [0; 4]),
+            Self::Polling => (13, [0; 4]),
         };
         [run() | (credit_bytes as u64) << 16 | u64::from(deadlock_bits) << 8 | kind, a, b, c, d]
     }
@@ -147,6 +150,7 @@ impl Frame {
             10 => Self::Watch,
             11 => Self::Farewell(Parting { is_exiting: b != 0, has_receives: c != 0 }),
             12 => Self::LastBarrier,
+            13 => Self::Polling,
             _ => {
                 let via = (c > 0).then_some(c);
                 Self::Chase(Chase { origin: (b as u32, serial), via, hops: d as u32 })

@@ -245,6 +245,7 @@ impl Engine {
             Frame::Watch => self.on_watch(sender),
             Frame::Farewell(parting) => self.on_farewell(sender, parting),
             Frame::LastBarrier => self.link(sender).watch.has_passed = true,
+            Frame::Polling => self.link(sender).watch.is_watched = false,
             Frame::Credit | Frame::Chase(_) => {}
         }
         if credit_bytes > 0 {

@@ -58,6 +58,10 @@ impl Engine {
         }
     }
 
+    pub(super) fn has_overflow(&self) -> bool {
+        self.links.values().any(|link| !link.overflow.offers.is_empty())
+    }
+
     /// A poll has failed for some time.
     pub(super) fn take_in_overflow(&mut self, now: Duration) {
         let stalled = self.links.iter().filter(|(_, link)| !link.overflow.offers.is_empty());

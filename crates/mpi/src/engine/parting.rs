@@ -15,7 +15,7 @@ use core::mem;
 /// What this rank and one other have told each other.
 #[derive(Default)]
 pub struct Watch {
-    is_watched: bool,
+    pub is_watched: bool,
     is_watcher: bool,
     parting: Option<Parting>,
     pub has_passed: bool,
@@ -45,6 +45,7 @@ impl Engine {
 
     pub(super) fn on_watch(&mut self, sender: u32) {
         self.link(sender).watch.is_watcher = true;
+        self.waiters.ranks.insert(sender);
         if let Some(parting) = self.parting {
             self.post(sender, Frame::Farewell(parting), &[]);
         }

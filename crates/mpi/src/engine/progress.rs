@@ -4,6 +4,7 @@
 //! for. But listening to anyone is logged, and listening to one named rank is not. So a call listens
 //! to anyone only if it awaits several ranks, or if another may be waiting for this one.
 
+use super::behind_a_poll::Wakes;
 use super::flow::{SHORT_BYTES, WINDOW_BYTES, cost};
 use super::stall::Standstill;
 use super::{Engine, Mode, Peer, Phase};
@@ -38,6 +39,7 @@ pub struct Goal<'a> {
     /// The sum of its timeouts, up to the first roll call.
     waited: Duration,
     pub standstill: Standstill,
+    pub wakes: Wakes,
 }
 
 impl<'a> Goal<'a> {
@@ -48,6 +50,7 @@ impl<'a> Goal<'a> {
             waits,
             waited: Duration::ZERO,
             standstill: Standstill::default(),
+            wakes: Wakes::None,
         }
     }
 
@@ -154,15 +157,26 @@ impl Engine {
         let is_long = goal.waited >= FIRST_ROLL_CALL;
         let timeout =
             first.map(|first| if is_long { UNTIL_STALLED } else { goal.waited.max(first) });
+        let is_woken = goal.wakes == Wakes::Fresh;
+        let (from, timeout) = if is_woken { (None, Some(Duration::ZERO)) } else { (from, timeout) };
         match self.wire.next(from, timeout) {
             Ok(arrival) => {
                 let (sender, frame) = (arrival.sender, arrival.frame);
                 self.polls.begin_afresh();
                 self.take_in(arrival);
-                if let Frame::Chase(chase) = frame {
-                    self.on_chase(sender, chase, goal);
+                match frame {
+                    Frame::Chase(chase) => self.on_chase(sender, chase, goal),
+                    Frame::Polling if goal.wakes == Wakes::None => goal.wakes = Wakes::Some,
+                    Frame::Polling => goal.wakes = Wakes::Fresh,
+                    _ => {}
+                }
+                if is_long
+                    && matches!(frame, Frame::Polling | Frame::Chase(_) | Frame::Stalled { .. })
+                {
+                    self.watch_for_polls(goal);
                 }
             }
+            Err(_) if is_woken => self.finish_wake(goal),
             Err(Silence::TimedOut) if is_long => {
                 let _ =
                     self.ease_sends(goal) || self.call_the_roll(goal) || self.end_standstill(goal);
@@ -170,6 +184,7 @@ impl Engine {
             Err(Silence::TimedOut) => {
                 goal.waited += timeout.unwrap_or_default();
                 if !self.ease_sends(goal) && goal.waited >= FIRST_ROLL_CALL {
+                    self.watch_for_polls(goal);
                     self.call_the_roll(goal);
                 }
             }

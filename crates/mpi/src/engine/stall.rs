@@ -16,7 +16,7 @@
 
 use super::flow::{Link, SHORT_BYTES, WINDOW_BYTES, cost};
 use super::progress::Goal;
-use super::{Engine, Mode, Peer, Status};
+use super::{Engine, Mode, Status};
 use crate::process::{self, bytes_in, fatal};
 use crate::wire::{self, Chase, Frame, Serial, Silence};
 use alloc::vec::Vec;
@@ -72,6 +72,7 @@ impl Engine {
         }
         let now = process::now();
         self.take_in_overflow(now);
+        self.wake_waiters(now);
         if now < *self.polls.roll_call_at.get_or_insert(now + BETWEEN_ROLL_CALLS) {
             return false;
         }
@@ -183,10 +184,7 @@ impl Engine {
     pub(super) fn call_the_roll(&mut self, goal: &Goal) -> bool {
         let (me, mut patience, mut last) = (wire::me(), Duration::ZERO, None);
         for peer in Vec::from_iter(self.peers(goal)) {
-            let ranks = match peer {
-                Peer::AnyOf(group) => Vec::from_iter(group.members()),
-                _ => Vec::from_iter(peer.rank()),
-            };
+            let ranks = peer.ranks();
             if !goal.waits && ranks == [me] {
                 return false;
             }
