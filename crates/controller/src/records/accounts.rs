@@ -19,6 +19,9 @@ pub struct Account {
     pub meter: Meter,
     /// Each session's part of the CPU time, in order, so that no report counts twice. Emptied at the end.
     pub sessions: Vec<(SessionId, Duration)>,
+    /// How much of its running time went to work that faults have undone.
+    #[serde(default)]
+    pub undone: Duration,
 }
 
 /// All that is kept of a task that has ended.

@@ -14,6 +14,7 @@ use tidewater_model::api::{STATUS_TIMED_OUT, UsageInfo};
 use tidewater_model::units::Elapsed;
 use tidewater_model::{Amount, Exit, JobId, SessionId, TenantId};
 use tidewater_protocol::directory::Outcome;
+use tidewater_protocol::entry::Seat;
 use tidewater_protocol::wire::control::Spent;
 
 const METER_EVERY: Duration = Duration::from_millis(100);
@@ -42,6 +43,8 @@ pub(super) struct Unsaved {
     saved_at: Option<Duration>,
     /// The part of its present wait for the cluster that has not been counted as running.
     held_up: Duration,
+    /// Its running time at its last loss, and how far back that took it.
+    last_loss: (Duration, Duration),
 }
 
 impl Unsaved {
@@ -74,6 +77,20 @@ impl State {
         job.unsaved.usage.cpu_s += more.as_secs_f64();
     }
 
+    /// The job's threads in this session are lost through no fault of its own. Losses that overlap count once.
+    pub(super) fn note_undone_work(&mut self, id: JobId, seat: Seat) {
+        let unsaved_for = self.unsaved_on(id, seat);
+        let Some(job) = self.jobs.get_mut(&id) else { return };
+        let (running, (last_at, last_lost)) = (job.account.meter.running, job.unsaved.last_loss);
+        let lost = unsaved_for.min(running);
+        let overlap = last_at.saturating_sub(running - lost).min(last_lost);
+        if lost > overlap && job.submission.terms.time_limit.is_some() {
+            job.account.undone = running.min(job.account.undone + lost - overlap);
+            job.unsaved.last_loss = (running, lost);
+            self.save_account(id);
+        }
+    }
+
     pub(super) fn meter_jobs(&mut self) {
         if self.now < self.accounts.next_metering {
             return;
@@ -101,9 +118,9 @@ impl State {
                     job.unsaved.held_up = Duration::ZERO;
                 }
                 meter.peak_bytes = meter.peak_bytes.max(bytes);
+                let counted = meter.running.saturating_sub(job.account.undone);
                 let limit = job.submission.terms.time_limit;
-                overdue
-                    .extend(limit.filter(|&limit| meter.running > limit).map(|limit| (id, limit)));
+                overdue.extend(limit.filter(|&limit| counted > limit).map(|limit| (id, limit)));
             }
             sizes
                 .extend(job.submission.job.task.map(|it| (it.array, job.account.meter.peak_bytes)));

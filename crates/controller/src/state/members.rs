@@ -180,6 +180,7 @@ impl State {
         let threads = self.directory.named_in(seat).count();
         for job in BTreeSet::from_iter(self.directory.named_in(seat).map(|key| key.job)) {
             self.keep_quota(job, seat);
+            self.note_undone_work(job, seat);
         }
         self.directory.end_session(seat);
         self.absorb_directory();

@@ -94,6 +94,16 @@ impl State {
         self.ledger.keep_for(job, reported_bytes.saturating_sub(synced_bytes));
     }
 
+    /// The longest that the job's threads in this session may have gone without a checkpoint.
+    pub(super) fn unsaved_on(&self, job: JobId, seat: Seat) -> Duration {
+        let node = &self.nodes[&seat.node];
+        match node.report.jobs.iter().find(|load| load.job == job) {
+            Some(load) => load.unsaved_for,
+            None if node.reports == 0 && self.is_running(job) => self.longest_unsaved(job),
+            None => Duration::ZERO,
+        }
+    }
+
     fn longest_unsaved(&self, job: JobId) -> Duration {
         let submission = &self.jobs[&job].submission;
         let age = Duration::try_from_secs_f64(clock::unix_s() - submission.submitted_at);

@@ -5,14 +5,16 @@
 //!
 //! Invariant: those that overtake a tenant's first such job hold no more than it would leave over. So it
 //! starts, at the latest, when the jobs that it found running have ended. Other tenants keep room in the
-//! same way, unless they are heavier, or it would not fit even without their jobs. A tenant's first
-//! running job that waits for memory is overtaken by no more than it would leave over either.
+//! same way, for the length of a [`Hold`], unless they are heavier, or it would not fit even without their jobs. A
+//! tenant's first running job that waits for memory is overtaken by no more than it would leave over either.
 
 mod fit;
+mod hold;
 #[cfg(test)]
 mod tests;
 
 pub use fit::Sizes;
+pub use hold::Hold;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tidewater_model::{Amount, JobId, TenantId};
@@ -59,6 +61,8 @@ pub struct Waiter {
     pub job: JobId,
     /// The serial of its submission, or of its last task's start. Whatever started later has overtaken it.
     pub since: u64,
+    /// See [`Hold::outlasted_by`].
+    pub outlasted_by: u64,
     pub count: u64,
     /// What each needs to start, and how much more it is expected to ask for.
     pub need: Amount,
@@ -85,6 +89,8 @@ pub struct Plan {
     pub starts: Vec<JobId>,
     /// Each tenant's are in order.
     pub waits: Vec<(JobId, Wait)>,
+    /// The job for which other tenants keep room.
+    pub held_for: Option<JobId>,
 }
 
 /// What the jobs that overtake one may still take.
@@ -97,6 +103,7 @@ struct Reservation {
 impl Snapshot {
     pub fn plan(mut self, most_starts: usize) -> Plan {
         let (mut plan, mut across) = (Plan::default(), self.reserve_across_tenants());
+        plan.held_for = across.map(|(_, it)| it.job);
         let mut within = BTreeMap::<TenantId, Reservation>::new();
         let short = self.tenants.iter().filter_map(|(&id, it)| Some((id, it.reserve_for_short()?)));
         let mut short = BTreeMap::from_iter(short);
@@ -187,12 +194,15 @@ impl Snapshot {
         firsts.into_iter().find_map(|(id, weight, waiter)| {
             let bound =
                 self.tenants.iter().filter(|(other, it)| **other != id && it.weight <= weight);
-            let their_bytes: u64 = bound.map(|(_, it)| it.overtaking(waiter.since).bytes).sum();
+            let after =
+                |serial| bound.clone().map(|(_, it)| it.overtaking(serial).bytes).sum::<u64>();
+            let (their_bytes, going_bytes) =
+                (after(waiter.since), after(waiter.since.max(waiter.outlasted_by)));
             let own_bytes = self.tenants[&id].overtaking(waiter.since).bytes;
             let bytes = self.pool_bytes.saturating_sub(waiter.need.bytes + their_bytes + own_bytes);
             let reservation =
                 Reservation { job: waiter.job, spare: Amount { threads: u64::MAX, bytes } };
-            (waiter.need.bytes <= self.free_bytes + their_bytes).then_some((id, reservation))
+            (waiter.need.bytes <= self.free_bytes + going_bytes).then_some((id, reservation))
         })
     }
 }

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewater_model::{JobId, TenantId};
 use tidewater_protocol::wire::control::Grant;
-use tidewater_scheduler::queue::Wait;
+use tidewater_scheduler::queue::{Hold, Wait};
 
 /// How often the queue is looked at when no job has come or gone.
 const PERIOD: Duration = Duration::from_millis(100);
@@ -29,6 +29,7 @@ pub(super) struct Queue {
     /// Each tenant's jobs that wait only for room, by the serials of their submissions. None is empty.
     ready: BTreeMap<TenantId, BTreeSet<(u64, JobId)>>,
     waits: BTreeMap<JobId, Wait>,
+    holds: BTreeMap<JobId, Hold>,
     refusals: BTreeMap<(TenantId, JobId), Refusal>,
     next_recall: Duration,
     next_pass: Duration,
@@ -75,6 +76,7 @@ impl State {
         } else {
             ready.remove(&place);
             self.queue.waits.remove(&id);
+            self.queue.holds.remove(&id);
             self.queue.refusals.remove(&(tenant, id));
         }
         if ready.is_empty() {
@@ -92,6 +94,9 @@ impl State {
         let (snapshot, set_aside) = self.queue_snapshot();
         let plan = snapshot.plan(MOST_STARTS);
         self.queue.waits.extend(set_aside);
+        if let Some(job) = plan.held_for {
+            self.queue.holds.entry(job).or_default().keep(self.now, self.last_ids.serial);
+        }
         let planned = clock::now();
         self.queue.rested_at = self.now + PERIOD.min((planned - began) * TIME_DIVISOR);
         self.queue.next_pass = self.now + PERIOD;
@@ -158,6 +163,7 @@ impl State {
             }
             Grant::Granted(_) => {
                 self.queue.refusals.remove(&(tenant, id));
+                self.queue.holds.remove(&id);
                 self.start_queued(id, task);
                 return true;
             }

@@ -72,7 +72,8 @@ impl State {
                 {
                     set_aside.push((id, Wait::LargerCluster));
                 } else {
-                    tenant.waiting.push_back(waiter(job, tenant));
+                    let outlasted_by = self.queue.holds.get(&id).map_or(0, |it| it.outlasted_by);
+                    tenant.waiting.push_back(waiter(job, tenant, outlasted_by));
                 }
             }
         }
@@ -120,11 +121,12 @@ impl State {
     }
 }
 
-fn waiter(job: &JobState, tenant: &Tenant) -> Waiter {
+fn waiter(job: &JobState, tenant: &Tenant, outlasted_by: u64) -> Waiter {
     let need = job.submission.need();
     Waiter {
         job: job.submission.job.id,
         since: job.submission.serial.max(job.tasks.as_ref().map_or(0, |it| it.last_serial)),
+        outlasted_by,
         count: job.startable(),
         need,
         growth: expected_size(job, tenant) - need,
