@@ -6,20 +6,34 @@
 //! - A job that would itself pass the quota never waits so.
 //! - Jobs do not wait for one another. Of those that would, the one that holds most *gives way*: it goes to disk,
 //!   where it holds no quota. It is refused only if it cannot.
-//! - What a job held when it lost threads goes to no other job while it is making up for that.
+//! - What a job held when it lost threads goes to no other job until it has had that again, or has had
+//!   the time to.
 
 use super::Ledger;
 use super::requests::{ASKED_WITHIN, Asker};
 use crate::reservation::Class;
 use crate::wire::control::Want;
 use std::time::Duration;
-use tidewater_model::{Amount, JobId, TenantId};
+use tidewater_model::{Amount, JobId, SessionId, TenantId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct QuotaWait {
     need: Amount,
     pub asked: Duration,
     must_give_way: bool,
+}
+
+/// What a job held before it lost threads, and the most that it has held since they were restored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Loss {
+    had: Amount,
+    regained: Amount,
+}
+
+impl Loss {
+    fn kept_beside(self, held: Amount) -> Amount {
+        self.had - self.regained.at_least(held)
+    }
 }
 
 impl Ledger {
@@ -75,8 +89,20 @@ impl Ledger {
     pub fn keep_for(&mut self, job: JobId, unsynced_bytes: u64) {
         let Some(tenant) = self.jobs.get(&job).map(|it| it.tenant) else { return };
         let held = self.pinned(job) + Amount::bytes(unsynced_bytes);
-        let had = self.regaining.entry((tenant, job)).or_default();
-        *had += held - *had;
+        let kept =
+            self.regaining.get(&(tenant, job)).map_or(Amount::ZERO, |it| it.kept_beside(held));
+        self.regaining.insert((tenant, job), Loss { had: held + kept, regained: Amount::ZERO });
+    }
+
+    pub(super) fn note_regained(&mut self, session: SessionId) {
+        for row in self.table.rows(session) {
+            let Some(job) = row.job else { continue };
+            if self.regaining.contains_key(&(row.tenant, job)) && self.jobs[&job].restoring == 0 {
+                let held = self.pinned(job) + self.table.job_usage(job)[Class::Peak];
+                let loss = self.regaining.entry((row.tenant, job));
+                loss.and_modify(|it| it.regained = it.regained.at_least(held));
+            }
+        }
     }
 
     /// Ends that for each job that has made up for its loss.
@@ -87,7 +113,7 @@ impl Ledger {
     /// What the tenant's jobs have lost and have yet to regain, apart from this one.
     pub fn kept(&self, tenant: TenantId, except: Option<JobId>) -> Amount {
         let jobs = self.regaining.range(jobs_of(tenant)).filter(|(it, _)| Some(it.1) != except);
-        jobs.fold(Amount::ZERO, |sum, (&(_, job), &had)| sum + (had - self.pinned(job)))
+        jobs.fold(Amount::ZERO, |sum, (&(_, job), loss)| sum + loss.kept_beside(self.pinned(job)))
     }
 
     /// Whether a request that does not fit the quota, or the allowance of workers, should wait for other jobs.
@@ -116,6 +142,9 @@ impl Ledger {
         }
         let must_give_way = self.jobs[&want.job].may_give_way;
         self.quota_waits.insert((want.tenant, want.job), QuotaWait { must_give_way, ..wait });
+        if must_give_way {
+            self.regaining.remove(&(want.tenant, want.job));
+        }
         must_give_way
     }
 

@@ -68,8 +68,7 @@ pub struct Ledger {
     pending: BTreeMap<(TenantId, Asker), Pending>,
     waits: BTreeMap<JobId, Wait>,
     quota_waits: BTreeMap<(TenantId, JobId), jobs::QuotaWait>,
-    /// What each job that is making up for a loss held before it.
-    regaining: BTreeMap<(TenantId, JobId), Amount>,
+    regaining: BTreeMap<(TenantId, JobId), jobs::Loss>,
 }
 
 /// What the directory's entries count, for one job or for all of a tenant's.
@@ -250,6 +249,7 @@ impl Ledger {
             }
             grants.push(grant);
         }
+        self.note_regained(session);
         for (want, grant) in wants.iter().zip(&grants) {
             let key = |first_asked| (want.tenant, Asker::Node(session, first_asked));
             let answered = match grant {

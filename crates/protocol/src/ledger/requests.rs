@@ -37,7 +37,7 @@ pub(super) struct Pending {
     was_promising: bool,
 }
 
-/// The latest of a job's essential requests that had to wait.
+/// The latest of a job's requests that had to wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Wait {
     awaited: Awaited,
@@ -87,8 +87,11 @@ impl Ledger {
         let grant = self.decide(asker, want, piece_bytes, now);
         self.recalls.start(&self.table);
         let is_new_job = matches!(asker, Asker::Submission(_));
+        // A thread waits even for a request that it could do without. But a room for mail sets off
+        // one recall after another while nobody waits.
+        let is_recall = |it| matches!(it, Awaited::Reclaim(Class::Spare | Class::InTransit));
         if let Grant::Later(awaited) = grant
-            && want.is_essential
+            && (want.is_essential || !is_recall(awaited))
         {
             let submission = is_new_job.then_some((want.tenant, want.need.bytes));
             let first =
