@@ -1,11 +1,23 @@
 # A crash takes a stopped rank's last line
 
-**How it showed.** A rank printed why its job must fail, and told another, which exited. Its node restarted before the line was stored. The line is missing, and `wait` says that some may be.
+**How it showed.** A rank printed why its job must fail, and told another, which exited. Its node restarted before the line was stored. The line was missing, and `wait` said that some may be.
 
 **Found by.** Its authors, by reading. It was later shown on real processes.
 
-**Cause.** A rank's message does not wait for its earlier lines, and the log does not say how far a replay must go to print them again.
+**Cause.** A rank's message did not wait for its earlier lines, and a copy that is restored after the stop does not run.
 
-**What was tried.** Ranks were given the children's rule, that lines are stored before the next message leaves. The case then passed. But 2,000 round trips with a line before each took 7 s instead of 0.14 s. A job that recovers as a whole made 124 of them in 25 s, where all had taken 0.11 s, probably since each line waits for a round. An MPI job that prints each step would hardly run, so the change was dropped and the bug is open.
+**What failed.** Ranks were given the children's rule, that lines are stored before the next message leaves. A job that recovers as a whole then made 124 round trips in 25 s, since each line waits for a round. Mail also stopped with the controllers.
 
-**Test.** `tests/cases/promises/crash-takes-a-stopped-ranks-last-line.py`, which is expected to fail.
+**Fix.** Lines that are not yet stored go in the rank's log before its next message, and a stopped copy prints them from there (`thread_io/last_lines.rs`). A job that recovers as a whole logs them at each round, for which a failure waits anyway.
+
+**Test.** `tests/cases/promises/crash-takes-a-stopped-ranks-last-line.py`, with both kinds of recovery.
+
+**Cost.** While a job recovers thread by thread, a message after a printed line waits for the log, as one does after a reading of the clock. The log has a new kind of entry. These are whole runs of 2,000 round trips with a flushed line before each, on a busy machine:
+
+| recovery | before | now |
+|---|---|---|
+| `job` | 0.2 s | 0.2 s |
+| the default, which soon changes to `job` | about 0.2 s | 2.3 s |
+| `thread` | 0.2 s | 6 to 9 s |
+
+**What is left.** A round cannot wait for room in a full log, so it logs no lines then.

@@ -11,6 +11,7 @@ use super::log::Entry;
 use super::outbox::Admission;
 use super::post::Key;
 use super::{Effects, MailError, ThreadIo};
+use crate::job_recovery::Mode;
 use crate::wire::control::Stream;
 use crate::wire::worker::{Event, Need};
 use std::task::{Poll, ready};
@@ -67,6 +68,9 @@ impl ThreadIo {
                 io.inbox.push_own(key, bytes);
                 io.note_news(fx);
                 return Poll::Ready(Ok(()));
+            }
+            if io.mode() != Mode::Job && io.has_lines_to_log() {
+                ready!(io.make_room_in_log(fx));
             }
             ready!(io.mark_before_send(fx));
             ready!(io.mark_unpreempted(fx));
@@ -326,8 +330,17 @@ impl ThreadIo {
                 self.diverged(self.me(), "sent fewer messages", fx);
                 return Poll::Pending;
             }
+            if matches!(entry, Entry::Printed(_)) {
+                self.diverged(self.me(), "wrote other output", fx);
+                return Poll::Pending;
+            }
             return Poll::Ready(Some(entry));
         }
+        self.make_room_in_log(fx).map(|()| None)
+    }
+
+    /// Asks for a checkpoint if the log is long, and blocks while it is full.
+    pub(super) fn make_room_in_log(&mut self, fx: &mut Effects) -> Poll<()> {
         let (length, bound) = (self.log.bytes_since_checkpoint(), log_bytes(self.size_bytes));
         let full = length >= 4 * bound;
         if length >= bound && !self.saves.is_under_way() {
@@ -337,7 +350,7 @@ impl ThreadIo {
         if is_past_ration {
             self.log.need();
         }
-        if full || is_past_ration { Poll::Pending } else { Poll::Ready(None) }
+        if full || is_past_ration { Poll::Pending } else { Poll::Ready(()) }
     }
 
     pub(super) fn asked_otherwise<T>(&mut self, fx: &mut Effects) -> Poll<T> {

@@ -10,6 +10,7 @@
 //! waits for that entry or copies it, so an offset stands for the same answers wherever it is known.
 
 use super::limits::LOG_PIECE_BYTES;
+use super::output::Text;
 use crate::chunks::{ChunkId, NoRoom};
 use crate::wire::worker::Event;
 use bytes::{Buf, Bytes, BytesMut};
@@ -55,6 +56,8 @@ pub enum Entry {
         checksum: u32,
         answer: Result<ChunkId, NoRoom>,
     },
+    /// It is no answer: see `last_lines`.
+    Printed(Text),
 }
 
 impl Entry {

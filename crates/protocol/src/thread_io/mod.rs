@@ -24,6 +24,7 @@ mod id_set;
 mod inbox;
 mod incoming;
 mod inline;
+mod last_lines;
 mod limits;
 mod log;
 mod luggage;
@@ -699,6 +700,9 @@ impl ThreadIo {
         let is_shown = self.send_to_inline(key, message, fx);
         let digest = self.sends.add(key, message);
         self.family_mail.on_send(key, message.len() as u64, self.is_v1);
+        if self.mode() != Mode::Job && !is_shown {
+            self.log_lines();
+        }
         // Its hash may as well go in a write that it waits for anyway.
         let is_logged = self.mode() == Mode::Thread
             && self.log.has_unsent()

@@ -10,6 +10,7 @@ use crate::wire::worker::Event;
 use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 use twox_hash::XxHash3_64;
 
@@ -36,7 +37,22 @@ pub struct Output {
     pub is_rationed: bool,
     #[serde(skip)]
     give_up_on_line_at: Option<Duration>,
+    /// Text before this offset is in the log, or stored.
+    #[serde(skip)]
+    logged: u64,
 }
+
+/// A piece of standard output or error, as the log keeps it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Text {
+    /// What the store had by then. All from there to `offset` is earlier in the log.
+    stored: Mark,
+    offset: u64,
+    is_error: bool,
+    bytes: Bytes,
+}
+
+const LONGEST_TEXT_BYTES: u64 = 4 << 10;
 
 impl Output {
     pub fn starting_at(mark: Mark) -> Self {
@@ -112,6 +128,46 @@ impl Output {
         }
         self.watch_line(now);
         self.stored(self.stored);
+    }
+
+    /// The offsets and the stream of the first bytes that are neither stored nor logged, unless they are a file's.
+    fn unlogged_text(&self) -> Option<(Range<u64>, &Stream)> {
+        let start = self.logged.max(self.stored.offset);
+        let (end, stream) =
+            self.stretches.get(self.stretches.partition_point(|it| it.0 <= start))?;
+        matches!(stream, Stream::Stdout | Stream::Stderr).then_some((start..*end, stream))
+    }
+
+    pub fn has_unlogged_text(&self) -> bool {
+        self.unlogged_text().is_some()
+    }
+
+    pub fn take_unlogged_text(&mut self) -> Text {
+        let (Range { start, end }, stream) = self.unlogged_text().expect("there is some");
+        let is_error = *stream == Stream::Stderr;
+        self.logged = end.min(start + LONGEST_TEXT_BYTES);
+        let rest = &self.unstored[(start - self.stored.offset) as usize..];
+        let bytes = Bytes::copy_from_slice(&rest[..(self.logged - start) as usize]);
+        Text { stored: self.stored, offset: start, is_error, bytes }
+    }
+
+    pub fn has_written(&self, text: &Text) -> bool {
+        text.offset + text.bytes.len() as u64 <= self.written
+    }
+
+    /// Goes on as if the thread had written up to the end of `text`.
+    pub fn write_logged(&mut self, text: Text, now: Duration) {
+        if self.written < text.stored.offset {
+            let known = self.stored;
+            *self = Self::starting_at(text.stored);
+            self.stored(known);
+        }
+        if let Some(done) = self.written.checked_sub(text.offset)
+            && !self.has_written(&text)
+        {
+            let stream = if text.is_error { Stream::Stderr } else { Stream::Stdout };
+            self.write(&stream, &text.bytes[done as usize..], 0, now);
+        }
     }
 
     /// Points are counted in another way from now on, so all that is held waits for this one.

@@ -52,7 +52,10 @@ impl ThreadIo {
     /// cannot hold a later one, since that would have had a later checkpoint.
     fn logged_preemption(&self) -> Option<bool> {
         let is_aside = |entry: &Entry| {
-            matches!(entry, Entry::Wrote(_) | Entry::Sent { .. } | Entry::Inlined(..))
+            matches!(
+                entry,
+                Entry::Wrote(_) | Entry::Sent { .. } | Entry::Inlined(..) | Entry::Printed(_)
+            )
         };
         let mut answers = self.log.unread().filter(|entry| !is_aside(entry)).peekable();
         answers.peek()?;

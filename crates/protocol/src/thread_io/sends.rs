@@ -74,7 +74,8 @@ impl ThreadIo {
         }
     }
 
-    /// Compares a replay's sends with the log, if it has come to a hash of them. It also takes the ends of inline children.
+    /// Compares a replay's sends with the log, if it has come to a hash of them. It also takes the
+    /// other entries that are no answers.
     pub(super) fn check_sends(&mut self, fx: &mut Effects) {
         while self.log.is_replaying() {
             let next = self.log.unread().next();
@@ -86,6 +87,7 @@ impl ThreadIo {
                     }
                 }
                 Some(Entry::Inlined(child, mail)) => self.take_inline_mail(child, &mail, fx),
+                Some(Entry::Printed(text)) if self.output.has_written(&text) => {}
                 _ => return,
             }
             self.log.read();

@@ -29,12 +29,16 @@ impl ThreadIo {
     }
 
     /// From now on nothing leaves but output. It may be called again, as after a move.
-    pub fn stop(&mut self, fx: &mut Effects) {
+    /// A thread that `is_exiting` writes the rest of its output itself.
+    pub fn stop(&mut self, is_exiting: bool, fx: &mut Effects) {
         if self.is_broken() {
             // It does not follow on from what has been shown.
             self.output = Output::default();
         }
         self.report_results_at_stop(fx);
+        if !self.life.is_silent() && !is_exiting {
+            self.print_logged_lines(fx);
+        }
         if !self.is_stopped() {
             self.life = if self.has_exited() { Life::Stopped } else { Life::Stopping };
         }

@@ -375,7 +375,7 @@ impl Thread {
         if self.io.has_exited() {
             self.state.next = Next::Stopped;
         }
-        self.io.stop(fx);
+        self.io.stop(is_exiting, fx);
         self.undelivered.take_if(|_| !deliver);
         // It was saved or moved as it was before its delivery, and another copy has finished that since.
         let is_overtaken = !deliver && matches!(self.state.next, Next::Stop | Next::Deliver);
