@@ -37,7 +37,7 @@ Only the last was built. The others were weighed on paper.
 | are in one as far as they were shown | if there is any obstacle, such as a machine that is down |
 | are only in memory | if too few machines have room for the checkpoint, counting all that are down |
 
-The last row is the one risk that is left. A job is often cancelled just because it cannot be saved, and waiting would gain nothing, so its files leave from memory. After a crash in that delivery the thread [replays, if it needs no other](bugs/crash-loses-files-that-fit-in-no-checkpoint.md).
+The last row is the one risk that is left. A job is often cancelled just because it cannot be saved, and waiting would gain nothing, so its files leave from memory. After a crash in that delivery the thread [replays](bugs/crash-loses-files-that-fit-in-no-checkpoint.md).
 In the second row, a restored thread counts the checkpoint that it came from. That may be on one holder only, so [a later restore hears both](bugs/second-crash-restores-older-files.md).
 
 A lost thread with no room gets that of its job's threads that are saved. They are suspended, which unlike a stop can be undone. A job that recovers as a whole needs all its ranks for a replay, so it waits for room, unless its last cut has the files.
@@ -61,5 +61,5 @@ With a second cancel as a free step, two faults did not finish in a minute, so i
 ## Why files that fit in no checkpoint still leave from memory
 
 Such files have never been on any disk, and the only disks with room for them are the controllers'. So the delivery is itself their first copy, and no order of steps makes it sooner.
-To outlive a crash during it, the thread would have to be replayed from its older checkpoint. If that needs the other threads' mail, they could not be stopped until it had delivered, and they may have files of the same kind.
+To outlive a crash during it, the thread would have to be replayed from its older checkpoint. Stopped threads resend the mail that they have kept. To outlive their own crashes too, they could not be stopped until it had delivered, and they may have files of the same kind.
 That is the snapshot in the table of options, with its second stream of output, and it has not been built. Nothing that was confirmed is lost, and the job had already failed or been cancelled.

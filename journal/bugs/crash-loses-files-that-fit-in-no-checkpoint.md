@@ -12,4 +12,4 @@
 
 **Cost.** The job's end waits for that replay, until a second `cancel`. One stored enum has a new variant.
 
-**What is left.** The replay fails if it needs another thread, since a stopped thread sends nothing. It then stops at once, and `fetch` reports the loss (`promises/crash-loses-unsaved-files-made-from-mail.py`). A job that recovers as a whole does not try.
+**What is left.** A replay that [needs mail](crash-loses-unsaved-files-made-from-mail.md) can still fail. A job that recovers as a whole does not try.

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """Both nodes' disks refuse checkpoints. A job is cancelled, so its file leaves from memory, and its node restarts meanwhile.
-The replay needs a message from a rank that has been stopped. The file should be delivered, and `fetch` says that it is lost."""
-# Expected to fail.
+The replay needs a message from a rank that has been stopped. The file should be delivered."""
 from pathlib import Path
 
 from held_disks import (

@@ -69,6 +69,14 @@ impl State {
                     false => VolumeReply::Closed,
                 }
             }
+            &VolumeOp::FindRoom { wanted_bytes } => {
+                let limit = self.storage_limit(tenant).unwrap_or(u64::MAX);
+                let free_bytes = limit.saturating_sub(self.storage_bytes(tenant));
+                match free_bytes < wanted_bytes && self.awaits_garbage(tenant) {
+                    true => VolumeReply::Sweeping,
+                    false => VolumeReply::Room { free_bytes },
+                }
+            }
             VolumeOp::DescribeCut => VolumeReply::Cut {
                 bytes: self.cut_bytes_on_a_disk(key.job),
                 lacks_room: self.cut_lacks_room(key),

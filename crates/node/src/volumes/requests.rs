@@ -39,6 +39,9 @@ pub struct Requests {
     /// After a refusal: the horizon up to which garbage must be released before the next try.
     reclaiming: Option<ChunkId>,
     is_releasing: bool,
+    /// The storage that the thread has asked after.
+    wanted_bytes: Option<u64>,
+    is_finding_room: bool,
     loads: BTreeSet<ChunkId>,
     loading: BTreeSet<ChunkId>,
     /// Where the last chunk was read from.
@@ -59,7 +62,7 @@ impl Requests {
     }
 
     fn is_idle(&self) -> bool {
-        self.stores.is_empty() && self.loads.is_empty()
+        self.stores.is_empty() && self.loads.is_empty() && self.wanted_bytes.is_none()
     }
 
     pub fn take(&mut self, event: ChunkEvent) {
@@ -73,6 +76,7 @@ impl Requests {
                 self.stores.extend(new);
                 self.stores.truncate(MOST_FLUSHES);
             }
+            ChunkEvent::FindRoom { wanted_bytes } => self.wanted_bytes = Some(wanted_bytes),
             ChunkEvent::Load { new, wanted } => {
                 self.loads.extend(new);
                 self.loads.retain(|chunk| wanted.contains(chunk));
@@ -91,6 +95,7 @@ impl Session {
             self.store_chunks(key, batch);
         }
         self.load_chunks(key, now);
+        self.find_storage(key);
         self.release_chunks(key);
         self.continue_sweep(key);
     }
@@ -209,6 +214,30 @@ impl Session {
         stores.retain(|store| answers.iter().all(|(ticket, _)| *ticket != store.ticket));
         self.requests(key).served_at = Some(Instant::now());
         self.command(key, Command::Chunks(ChunkCommand::Stored { answers, horizon }));
+    }
+
+    fn find_storage(&mut self, key: ThreadKey) {
+        let requests = self.requests(key);
+        let Some(wanted_bytes) = requests.wanted_bytes.filter(|_| !requests.is_finding_room) else {
+            return;
+        };
+        requests.is_finding_room = true;
+        let ask = async move |owner: Owner| {
+            let free_bytes = match owner.ask(VolumeOp::FindRoom { wanted_bytes }).await {
+                VolumeReply::Room { free_bytes } => Some(free_bytes),
+                _ => None,
+            };
+            // A program may ignore refusals, and the leader serves all tenants.
+            sleep(if free_bytes.is_some() { RETRY / 10 } else { RETRY }).await;
+            free_bytes
+        };
+        self.work_on_chunks(key, ask, move |session, free_bytes| {
+            session.requests(key).is_finding_room = false;
+            if let Some(free_bytes) = free_bytes {
+                session.requests(key).wanted_bytes = None;
+                session.command(key, Command::Chunks(ChunkCommand::Room { free_bytes }));
+            }
+        });
     }
 
     fn release_chunks(&mut self, key: ThreadKey) {

@@ -109,6 +109,17 @@ impl<M> Cache<M> {
         self.tables.contains_key(&file)
     }
 
+    pub fn has_stored(&self, file: u64) -> bool {
+        self.tables.get(&file).is_some_and(|table| !table.is_empty())
+    }
+
+    pub fn dirty_frames(&self, file: u64) -> usize {
+        self.frames
+            .iter()
+            .filter(|it| it.is_dirty && it.place.is_some_and(|it| it.file == file))
+            .count()
+    }
+
     pub fn add_file(&mut self, file: u64) {
         self.tables.entry(file).or_default();
     }

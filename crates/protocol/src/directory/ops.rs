@@ -130,7 +130,7 @@ impl Directory {
                 let event = if is_coupled { Event::Abort } else { Event::Stop };
                 return self.step_ending(key.job, &event(Outcome::Broken(reason.clone())));
             }
-            // A stopped thread answers nobody, so this one is stopped too.
+            // The stopped threads have not kept what it needs, so this one is stopped too.
             Op::ReplayWaits if entry.catch_up == CatchUp::Replayable => {
                 entry.catch_up = CatchUp::Done { is_safe: false };
             }

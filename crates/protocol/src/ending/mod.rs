@@ -12,7 +12,7 @@
 //!
 //! Invariants:
 //! - No timer and no count gives up a file. A wait for one ends when a person says so, or when what it waits
-//!   for cannot come.
+//!   for cannot come. Only a replay after the stop judges that by the time: see `thread_io::results`.
 //! - The phase is not stored. It follows from the job's record and its entries, so a new leader finds the same.
 //!
 //! [`Ending::step`] decides for the job, and the directory and the controller carry that out. A node's part

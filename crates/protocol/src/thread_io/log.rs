@@ -61,6 +61,10 @@ pub enum Entry {
 }
 
 impl Entry {
+    pub fn is_answer(&self) -> bool {
+        !matches!(self, Self::Wrote(_) | Self::Sent { .. } | Self::Inlined(..) | Self::Printed(_))
+    }
+
     fn first_answer(self) -> Self {
         if let Self::Timeouts(_) = self { Self::TimedOut } else { self }
     }

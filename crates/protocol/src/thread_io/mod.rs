@@ -154,6 +154,8 @@ pub struct ThreadIo {
     /// Its job was admitted at [`Behaviour::V1`]. The worker says so again after each landing.
     #[serde(skip)]
     is_v1: bool,
+    #[serde(skip)]
+    resending: stop::Resending,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -282,6 +284,7 @@ impl ThreadIo {
             resend_at: None,
             cramped: None,
             is_v1: false,
+            resending: Default::default(),
         };
         // A thread that is lost before it has saved anything is born again, in a later epoch.
         io.inbox.was_restored = epoch > Epoch::default().settled();
@@ -306,6 +309,11 @@ impl ThreadIo {
     /// Whether the thread's next answer will come from the log.
     pub fn is_replaying(&self) -> bool {
         self.log.is_replaying()
+    }
+
+    /// The same, but not if all that is left of the log only checks the replay.
+    pub fn is_replaying_an_answer(&self) -> bool {
+        self.log.unread().any(|entry| entry.is_answer())
     }
 
     /// How far its newest capture and its log go. After a restore, all of that was on a disk.
@@ -467,7 +475,10 @@ impl ThreadIo {
 
     /// Takes a packet, from the node or straight from another thread of this worker.
     pub fn packet(&mut self, mut packet: Packet, fx: &mut Effects) {
-        self.step(fx, |io, fx| {
+        if packet.head.ack.is_some_and(|ack| ack.resend) {
+            self.resending.begin();
+        }
+        self.step_of_mail(fx, |io, fx| {
             if !io.admit_head(&mut packet.head, fx) {
                 return;
             }
@@ -551,7 +562,8 @@ impl ThreadIo {
 
     /// The job's count of recoveries: whenever it changes, and after each birth, landing and thaw.
     pub fn recoveries(&mut self, count: u64, fx: &mut Effects) {
-        self.step(fx, |io, fx| io.outbox.recoveries(count, &mut fx.post(io.identity)));
+        self.resending.begin();
+        self.step_of_mail(fx, |io, fx| io.outbox.recoveries(count, &mut fx.post(io.identity)));
     }
 
     /// The worker has no room for more mail, so receivers should let this thread drop what it keeps.
@@ -568,20 +580,30 @@ impl ThreadIo {
     pub fn timer(&self) -> Option<Duration> {
         let wait = self.wait.as_ref().and_then(Wait::timer);
         let (outbox, inbox) = (self.outbox.timer(), self.inbox.timer());
+        if self.resending == stop::Resending::Begun {
+            return outbox;
+        }
         let round = self.coupling.as_ref().and_then(Coupling::timer);
         [outbox, inbox, round, self.output.timer(), self.saves.timer(), wait, self.resend_at]
             .into_iter()
             .flatten()
             .chain(self.gather_until)
             .chain(self.call_off_at)
+            .chain(self.results.give_up_at)
             .chain(self.inlining.as_ref().and_then(|inlining| inlining.timer()))
             .min()
             .filter(|_| !self.life.is_silent())
     }
 
     pub fn tick(&mut self, fx: &mut Effects) {
-        self.step(fx, |io, fx| {
+        self.step_of_mail(fx, |io, fx| {
             io.outbox.tick(&mut fx.post(io.identity));
+            if io.is_stopped() {
+                return;
+            }
+            fx.events.extend(
+                io.results.give_up_at.take_if(|at| *at <= fx.now).map(|_| Event::ReplayWaits),
+            );
             fx.wake |= io.outbox.slack.tick(fx.now);
             io.inbox.tick(&mut fx.post(io.identity));
             io.output.tick(fx.now);
@@ -656,6 +678,11 @@ impl ThreadIo {
             fx.packets.truncate(first_packet);
             return None;
         }
+        self.finish_packets(first_packet, fx);
+        Some(result)
+    }
+
+    fn finish_packets(&mut self, first_packet: usize, fx: &mut Effects) {
         if !self.children.are_recorded(self.children.spawned()) {
             let unborn = |packet: &mut Packet| self.children.is_unrecorded(packet.to);
             fx.packets.extract_if(first_packet.., unborn).for_each(drop);
@@ -676,7 +703,6 @@ impl ThreadIo {
             (packet.head.position, packet.head.saved) = (position, saved);
             packet.head.ack = packet.head.ack.or_else(|| self.inbox.owed_ack(packet.to));
         }
-        Some(result)
     }
 
     fn flush_output(&mut self, fx: &mut Effects) {

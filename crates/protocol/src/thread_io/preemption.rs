@@ -51,13 +51,7 @@ impl ThreadIo {
     /// Whether the preemption at which the thread was restored went ahead, if the log tells. The log
     /// cannot hold a later one, since that would have had a later checkpoint.
     fn logged_preemption(&self) -> Option<bool> {
-        let is_aside = |entry: &Entry| {
-            matches!(
-                entry,
-                Entry::Wrote(_) | Entry::Sent { .. } | Entry::Inlined(..) | Entry::Printed(_)
-            )
-        };
-        let mut answers = self.log.unread().filter(|entry| !is_aside(entry)).peekable();
+        let mut answers = self.log.unread().filter(Entry::is_answer).peekable();
         answers.peek()?;
         Some(answers.any(|entry| entry == Entry::Preempted))
     }

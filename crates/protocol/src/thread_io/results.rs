@@ -14,6 +14,10 @@ use crate::job_recovery::Mode;
 use crate::wire::worker::{Event, Need};
 use serde::{Deserialize, Serialize};
 use std::task::{Poll, ready};
+use std::time::Duration;
+
+/// A stopped thread resends at once what it has kept. But if it was lost too, it may never send that again.
+const RESEND_PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Results {
@@ -36,6 +40,9 @@ pub struct Results {
     stop_at_changes: Option<u64>,
     #[serde(skip)]
     has_told_of_wait: bool,
+    /// When that replay stops waiting for another thread.
+    #[serde(skip)]
+    pub give_up_at: Option<Duration>,
     /// The changes in the checkpoint that it was restored from, until it moves.
     #[serde(skip)]
     restored_changes: u64,
@@ -216,8 +223,11 @@ impl ThreadIo {
         call: impl FnOnce(&mut Self, &mut Effects) -> Poll<T>,
     ) -> Poll<T> {
         let (answer, results) = (self.call(fx, call), &mut self.results);
-        let awaited = results.stop_at_changes.or(results.catching_up.map(|it| it.shown_changes));
-        if answer.is_pending()
+        let awaited = results.catching_up.map(|it| it.shown_changes);
+        if results.stop_at_changes.is_some() {
+            let at = results.give_up_at.unwrap_or(fx.now + RESEND_PATIENCE);
+            results.give_up_at = answer.is_pending().then_some(at);
+        } else if answer.is_pending()
             && awaited > Some(results.changes)
             && !std::mem::replace(&mut results.has_told_of_wait, true)
         {

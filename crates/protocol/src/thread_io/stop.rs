@@ -10,11 +10,50 @@
 use super::exit::Life;
 use super::output::Output;
 use super::{Effects, ThreadIo};
+use crate::job_recovery::Mode;
 use crate::wire::control::{Mark, Stream};
 use crate::wire::worker::Event;
 use std::task::Poll;
 
+/// Whether a stopped thread still answers for the mail that had left it. Another may have to replay, to make its files again.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Resending {
+    #[default]
+    Never,
+    OnceAsked,
+    Begun,
+}
+
+impl Resending {
+    pub fn begin(&mut self) {
+        if *self == Self::OnceAsked {
+            *self = Self::Begun;
+        }
+    }
+}
+
 impl ThreadIo {
+    /// Like `step`, but also for a stopped thread. That releases nothing new, and asks its node for nothing.
+    pub(super) fn step_of_mail(
+        &mut self,
+        fx: &mut Effects,
+        change: impl FnOnce(&mut Self, &mut Effects),
+    ) {
+        if self.resending != Resending::Begun {
+            self.step(fx, change);
+            return;
+        }
+        let (life, first_event, first_packet) =
+            (self.life.clone(), fx.events.len(), fx.packets.len());
+        change(self, fx);
+        fx.events.truncate(first_event);
+        if std::mem::replace(&mut self.life, life) == Life::Broken {
+            self.resending = Resending::Never;
+            fx.packets.truncate(first_packet);
+        }
+        self.finish_packets(first_packet, fx);
+    }
+
     pub fn is_stopped(&self) -> bool {
         matches!(self.life, Life::Stopping | Life::Stopped)
     }
@@ -28,7 +67,7 @@ impl ThreadIo {
         self.life == Life::Broken
     }
 
-    /// From now on nothing leaves but output. It may be called again, as after a move.
+    /// From now on nothing new leaves but output. It may be called again, as after a move.
     /// A thread that `is_exiting` writes the rest of its output itself.
     pub fn stop(&mut self, is_exiting: bool, fx: &mut Effects) {
         if self.is_broken() {
@@ -38,6 +77,9 @@ impl ThreadIo {
         self.report_results_at_stop(fx);
         if !self.life.is_silent() && !is_exiting {
             self.print_logged_lines(fx);
+        }
+        if !self.life.is_silent() && self.mode() == Mode::Thread {
+            self.resending = Resending::OnceAsked;
         }
         if !self.is_stopped() {
             self.life = if self.has_exited() { Life::Stopped } else { Life::Stopping };

@@ -14,6 +14,8 @@ pub enum ChunkEvent {
     Store { new: Vec<Store>, wanted: Vec<u64>, unstored_bytes: u64 },
     /// The same, for chunks to read.
     Load { new: Vec<ChunkId>, wanted: Vec<ChunkId> },
+    /// How much more may its tenant store? If that is less than is wanted, garbage is released first.
+    FindRoom { wanted_bytes: u64 },
 }
 
 /// Whole pages of the thread's memory, which stay as they are for as long as the ticket is wanted.
@@ -29,9 +31,15 @@ pub struct Store {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ChunkCommand {
     /// No later answer will have an id before `horizon`.
-    Stored { answers: Vec<(u64, Result<ChunkId, NoRoom>)>, horizon: ChunkId },
+    Stored {
+        answers: Vec<(u64, Result<ChunkId, NoRoom>)>,
+        horizon: ChunkId,
+    },
     /// `None` if no replica has it.
     Loaded(ChunkId, Option<Bytes>),
+    Room {
+        free_bytes: u64,
+    },
 }
 
 /// From a node to the leader.
@@ -65,6 +73,10 @@ pub enum VolumeOp {
     /// It has released what it could, as the sweep of this number asked.
     Swept(u64),
     Locate(VolumeId),
+    /// See [`ChunkEvent::FindRoom`].
+    FindRoom {
+        wanted_bytes: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,6 +99,9 @@ pub enum VolumeReply {
     Cut {
         bytes: u64,
         lacks_room: bool,
+    },
+    Room {
+        free_bytes: u64,
     },
 }
 

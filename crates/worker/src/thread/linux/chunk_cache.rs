@@ -149,7 +149,7 @@ impl Thread {
         Ok(self.chunks().cache.shed().into_iter().try_for_each(|it| self.space.free_block(it))?)
     }
 
-    fn refuse_write(&mut self, why: NoRoom) -> Outcome<()> {
+    pub(super) fn refuse_write(&mut self, why: NoRoom) -> Outcome<()> {
         let (topic, errno, why) = match why {
             NoRoom::Disks(why) => ("disks", libc::ENOSPC, why),
             NoRoom::Quota(why) => ("storage", libc::EDQUOT, why),
@@ -255,10 +255,16 @@ impl Thread {
     }
 
     pub fn hear_of_chunks(&mut self, command: ChunkCommand, fx: &mut Effects) {
-        let Some(chunks) = &mut self.system.chunks else { return };
-        match command {
-            ChunkCommand::Stored { answers, horizon } => chunks.cache.hear(answers, horizon),
-            ChunkCommand::Loaded(id, bytes) => {
+        match (command, &mut self.system.chunks) {
+            (ChunkCommand::Room { free_bytes }, _) => {
+                let answer = &mut self.system.additions.storage_limit.answer;
+                *answer = answer.and(Some(Poll::Ready(free_bytes)));
+            }
+            (_, None) => return,
+            (ChunkCommand::Stored { answers, horizon }, Some(chunks)) => {
+                chunks.cache.hear(answers, horizon)
+            }
+            (ChunkCommand::Loaded(id, bytes), Some(chunks)) => {
                 chunks.loads.entry(id).and_modify(|it| *it = Poll::Ready(bytes));
             }
         }
@@ -267,6 +273,7 @@ impl Thread {
 
     /// A move has been called off, and the node has forgotten what it was asked.
     pub fn repeat_chunk_requests(&mut self) {
+        self.system.additions.storage_limit.answer = None;
         if let Some(chunks) = &mut self.system.chunks {
             chunks.cache.repeat();
             chunks.loads.clear();

@@ -44,11 +44,12 @@ impl Thread {
         let Some(chunks) = self.system.chunks.as_ref().filter(|_| is_any_large) else { return 0 };
         let contents = files.iter().map(|file| &self.state.process.tree.contents[file]);
         let in_blocks: u64 = contents.map(|it| it.len.min(it.capacity())).sum();
-        let to_come = if matches!(self.state.next, Next::Exit(_)) { 0 } else { MOST_FLUSHES };
-        let frames = chunks
-            .cache
-            .unflushed(|file| files.contains(&file))
-            .max(to_come.min(self.most_frames()));
+        let frames = if matches!(self.state.next, Next::Exit(_)) {
+            files.iter().map(|&file| chunks.cache.dirty_frames(file)).sum()
+        } else {
+            let to_come = MOST_FLUSHES.min(self.most_frames());
+            chunks.cache.unflushed(|file| files.contains(&file)).max(to_come)
+        };
         in_blocks + (frames as u64 + 1) * CHUNK_BYTES
     }
 
@@ -56,7 +57,7 @@ impl Thread {
         self.files_to_deliver().filter(|&file| self.has_chunks(file))
     }
 
-    fn files_to_deliver(&self) -> impl Iterator<Item = u64> {
+    pub(super) fn files_to_deliver(&self) -> impl Iterator<Item = u64> {
         self.state.process.tree.made.iter().filter_map(|(path, node)| match *node {
             Node::Written(file) if delivered_name(path, &self.program.files.inputs).is_some() => {
                 Some(file)

@@ -59,6 +59,7 @@ mod signals;
 mod socket_pairs;
 mod spinning;
 mod splice;
+mod storage_limit;
 mod table;
 mod timers;
 mod transfers;
@@ -148,6 +149,7 @@ pub struct Additions {
     clock_setting: clock_setting::ClockSetting,
     /// Those that were made for the wall clock.
     wall_timers: BTreeSet<timers::Key>,
+    storage_limit: storage_limit::StorageLimit,
 }
 
 /// What the kernel would keep for a lone process. The rest of several [`processes`] share some of it.

@@ -250,9 +250,11 @@ impl Thread {
         };
         let end = start.saturating_add(total(&buffers));
         self.check_not_copied(file, start..end)?;
+        let more_bytes = self.check_storage(file, start..end, fx)?;
         if end > start && end <= LARGEST_FILE_BYTES && self.is_large(file, end) {
             self.begin_chunks(file, fx)?;
             let done = self.transfer(file, start, buffers, true, fx).map_err(as_no_space)?;
+            self.use_storage(more_bytes);
             self.outdate_views(file, start..end);
             self.note_modified(Node::Written(file));
             return Ok(done);
@@ -272,6 +274,7 @@ impl Thread {
             }
             offset += len;
         }
+        self.use_storage(more_bytes);
         self.io.note_changed_file();
         self.note_modified(Node::Written(file));
         Ok(end - start)
