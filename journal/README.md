@@ -171,6 +171,9 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A file that was cut short crashed its worker, and that counted against the job](bugs/damaged-file-crashes-a-worker.md)
 - [A file that was written until a small limit was lost](bugs/file-written-until-a-small-limit-is-lost.md)
 - [A crash lost unsaved files that were made from mail](bugs/crash-loses-unsaved-files-made-from-mail.md)
+- [A restore skipped just the volumes that it was needed for](bugs/restore-skips-the-lost-volumes.md)
+- [SIGTERM let the last sound copy go](bugs/sigterm-trusts-a-rotten-copy.md)
+- [A replaced head that came back threw its successor out of etcd](bugs/replaced-head-evicts-its-successor.md)
 - [A file that was written until `EDQUOT` was lost](bugs/file-written-until-the-limit-is-lost.md)
 - [A head that was replaced at a new address left a dead voter](bugs/replaced-head-leaves-a-dead-voter.md)
 - [A job whose large file was lost still showed as a success](bugs/job-with-a-lost-file-shows-success.md)

@@ -21,12 +21,14 @@ pub struct Passes(Mutex<BTreeMap<NodeId, watch::Receiver<()>>>);
 
 /// Waits for as long as one request can. The reading goes on after that, for the sake of the next.
 pub async fn read_back(leader: &Arc<Leader>, leaving: NodeId) {
-    let mut pass = {
-        let mut passes = leader.read_backs.0.lock();
-        passes.retain(|_, pass| pass.has_changed().is_ok());
-        passes.entry(leaving).or_insert_with(|| begin_pass(leader.clone(), leaving)).clone()
-    };
-    leader.wait_for(pass.changed(), PATIENCE).await;
+    leader.wait_for(ensure_pass(leader, leaving).changed(), PATIENCE).await;
+}
+
+/// Begins one, unless one is under way.
+pub fn ensure_pass(leader: &Arc<Leader>, leaving: NodeId) -> watch::Receiver<()> {
+    let mut passes = leader.read_backs.0.lock();
+    passes.retain(|_, pass| pass.has_changed().is_ok());
+    passes.entry(leaving).or_insert_with(|| begin_pass(leader.clone(), leaving)).clone()
 }
 
 fn begin_pass(leader: Arc<Leader>, leaving: NodeId) -> watch::Receiver<()> {

@@ -139,6 +139,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let blobs = await_room(|| Blobs::open(args.dir.join("blobs"))).await.with_context(in_dir)?;
     let volumes =
         await_room(|| VolumeStore::open(args.dir.join("volumes"))).await.with_context(in_dir)?;
+    await_room(|| volumes.absorb(&args.dir.join("restored"))).await.with_context(in_dir)?;
     let affiliation = affiliation::load(&args.dir, &chains, &volumes).with_context(in_dir)?;
     let options = Options {
         name: Some(name.clone()),

@@ -27,6 +27,7 @@ mod ledger;
 mod losses;
 mod merge;
 mod offload;
+mod restored_volumes;
 mod saving;
 mod scatter;
 mod sectors;

@@ -356,6 +356,13 @@ impl Supervisor {
             rest.len() >= self.args.members.len()
                 && !self.args.members.iter().any(|it| member.peer_urls.contains(&it.peer_url()))
         };
+        for other in rest.iter().filter(is_replaced) {
+            ensure!(
+                !self.is_serving(other).await,
+                "not joining etcd: the member at {} is running in this one's place; stop the head that has been replaced",
+                other.peer_urls.join(", ")
+            );
+        }
         for former in former.iter().chain(rest.iter().filter(is_replaced)) {
             change_members(others, &RemoveMember { id: former.id }).await?;
         }
@@ -367,6 +374,11 @@ impl Supervisor {
         }
         let peer_urls = added.members.into_iter().flat_map(|member| member.peer_urls);
         Ok((peer_urls.collect(), added.member.id))
+    }
+
+    async fn is_serving(&self, member: &Member) -> bool {
+        let Ok(etcd) = self.client(&member.client_urls) else { return false };
+        timeout(2 * WATCH_EVERY, etcd.call(&Range::key(QUORUM).locally())).await.is_ok()
     }
 
     /// A write must not be confirmed on a log that would then not be counted.

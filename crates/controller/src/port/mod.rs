@@ -110,7 +110,13 @@ impl Call {
                 self.decide(leader, |state| state.leave(&sender, seat))
             }
             (Request::Drain(_, seat, has_saved), Ok(leader)) => {
-                self.decide(leader, |state| state.drain_before_stop(&sender, seat, has_saved))
+                let mut must_read_back = false;
+                self.decide(leader.clone(), |state| {
+                    state.drain_before_stop(&sender, seat, has_saved, &mut must_read_back)
+                });
+                if must_read_back {
+                    crate::read_backs::ensure_pass(&leader, seat.node);
+                }
             }
             (Request::RemoteInputs(_, job), Ok(leader)) => self
                 .decide(leader, |state| state.remote_inputs(&sender, job).unwrap_or_else(refusal)),

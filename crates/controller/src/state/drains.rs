@@ -53,7 +53,13 @@ impl State {
     }
 
     /// For a node that has been told to stop, which asks again until it may.
-    pub fn drain_before_stop(&mut self, sender: &str, seat: Seat, has_saved: bool) -> Reply {
+    pub fn drain_before_stop(
+        &mut self,
+        sender: &str,
+        seat: Seat,
+        has_saved: bool,
+        must_read_back: &mut bool,
+    ) -> Reply {
         if !self.is_named(seat.node, sender) || !self.directory.is_live(seat) {
             return Reply::Expired;
         }
@@ -72,7 +78,8 @@ impl State {
         } else if self.living_on(node) > 0 || self.has_copies_to_move(seat.node) {
             DrainProgress::UnderWay
         } else {
-            DrainProgress::Done
+            *must_read_back = !self.conclude_read_backs(seat.node).is_empty();
+            if *must_read_back { DrainProgress::UnderWay } else { DrainProgress::Done }
         })
     }
 

@@ -115,7 +115,7 @@ fn written_files_stop_at_the_tenants_memory_and_then_at_its_storage() {
         let words = format!("run --tenant mallory '{}' leave file {lines}", behave().display());
         scene.cluster.tidewater(&words)
     };
-    write(3_000_000).failed(125, &["--max-storage"]);
+    write(3_000_000).failed(1, &["a write to a file failed", "--max-storage"]);
     // This file outgrows the thread's memory, and goes on to the nodes' disks.
     scene.cluster.tidewater("tenant set mallory --max-storage 100MiB").ok();
     write(30_000_000).failed(1, &["a write to a file failed", "--max-storage"]);
