@@ -11,7 +11,7 @@ program = build(Path(__file__).with_name("answering-ranks.c"))
 for recovery in "thread", "job":
     with with_held_disks() as cluster:
         job = cluster.detach("-n", 2, "--recovery", recovery, "--checkpoint-every", "never", program, "--", "line")
-        until(lambda: "ready" in cluster.call("logs", job)[1], 60) or cannot_tell("the job did not start")
+        until(lambda job=job: "ready" in cluster.call("logs", job)[1], 60) or cannot_tell("the job did not start")
         HOLD["head0"].touch()
         owner = cluster.listing("threads", job)[0]["node"]
         time.sleep(8)
