@@ -174,6 +174,11 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A restore skipped just the volumes that it was needed for](bugs/restore-skips-the-lost-volumes.md)
 - [SIGTERM let the last sound copy go](bugs/sigterm-trusts-a-rotten-copy.md)
 - [A replaced head that came back threw its successor out of etcd](bugs/replaced-head-evicts-its-successor.md)
+- [Lost output ended a whole running array](bugs/lost-output-ends-a-running-array.md)
+- [A job whose store failed took no last checkpoint](bugs/failed-store-skips-the-last-checkpoint.md)
+- [An ended job's unfinished lines were joined](bugs/unfinished-lines-are-joined.md)
+- [A hung disk cost its node the lease](bugs/hung-disk-costs-its-node-the-lease.md)
+- [Second copies filled one disk while the others had room](bugs/sleepers-copies-fill-one-disk.md)
 - [A file that was written until `EDQUOT` was lost](bugs/file-written-until-the-limit-is-lost.md)
 - [A head that was replaced at a new address left a dead voter](bugs/replaced-head-leaves-a-dead-voter.md)
 - [A job whose large file was lost still showed as a success](bugs/job-with-a-lost-file-shows-success.md)

@@ -6,7 +6,7 @@
 
 **Cause.** The node created the new program's file on its main thread, which then stopped, with [the watch on the disk](hung-disk-stops-checkpoints.md). Its connections stayed alive, and an owner never gave up a save, even to a node that was shown as down.
 
-**Fix.** The file is created on another thread, under the watch. A few other calls, such as the removal of a file, can still stop the main thread. The node then loses its lease, and owners now break off their saves to a node that is down (`node/src/replicas/saves/abort.rs`).
+**Fix.** The file is created on another thread, under the watch. [Other calls](hung-disk-costs-its-node-the-lease.md) were moved later. Owners now break off their saves to a node that is down (`node/src/replicas/saves/abort.rs`).
 
 **Test.** `tests/cases/state/hung-disk-stops-its-node.py`. `stopped-holder-keeps-its-streams.py` shows the second part.
 

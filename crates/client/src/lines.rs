@@ -59,10 +59,17 @@ impl Lines {
         Ok(())
     }
 
-    /// Writes all that was still held back.
+    /// Writes all that was still held back. A newline parts each unfinished line from the next thread's.
     pub fn finish(self, out: &mut impl Write) -> io::Result<()> {
+        if self.open_at.is_some() && !self.is_alone {
+            out.write_all(b"\n")?;
+        }
         self.waiting.write_to(out)?;
-        self.unfinished.values().try_for_each(|rest| out.write_all(rest))
+        for (nth, rest) in self.unfinished.values().enumerate() {
+            out.write_all(if nth > 0 { b"\n" } else { b"" })?;
+            out.write_all(rest)?;
+        }
+        Ok(())
     }
 }
 
@@ -109,6 +116,12 @@ mod tests {
     fn a_lone_rank_is_shown_at_once_and_its_children_wait_for_the_end_of_its_line() {
         let writes = [(0, "a"), (9, "child\n"), (0, "a"), (0, "\nb\nc"), (9, "more\n")];
         assert_eq!(shown(1, &writes), ["a", "", "a", "\nchild\nb\n", "more\n", "c"]);
+    }
+
+    #[test]
+    fn lines_that_were_never_finished_are_not_joined() {
+        assert_eq!(shown(2, &[(0, "12"), (1, "34")]), ["", "", "12\n34"]);
+        assert_eq!(shown(1, &[(0, "12"), (9, "34\n")]), ["12", "", "\n34\n"]);
     }
 
     #[test]

@@ -88,6 +88,7 @@ struct Node {
     writers: access::Writers,
     disk: Arc<disk_watch::DiskWatch>,
     /// As of the last [probe](disk_probe).
+    is_disk_crowded: std::sync::atomic::AtomicBool,
     is_disk_failing: std::sync::atomic::AtomicBool,
     library: blobs::Library,
     caches: stores::Caches,
@@ -193,6 +194,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         caches: Default::default(),
         store_turns: Default::default(),
         disk,
+        is_disk_crowded: Default::default(),
         is_disk_failing: Default::default(),
         session: Default::default(),
     });

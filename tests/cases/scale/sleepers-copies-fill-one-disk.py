@@ -1,9 +1,8 @@
-"""K76. A job computes for five seconds on 24 machines, and then sleeps. One machine is drained. Each disk has room for eight times its even part of the checkpoints.
+"""A job computes for five seconds on 24 machines, and then sleeps. One machine is drained. Each disk has room for eight times its even part of the checkpoints.
 
-No disk should fill while the others are nearly empty (B4). Instead every second copy is sent to one machine, until it is full.
+No disk should fill while the others are nearly empty (B4).
 With CONTROL=1 no machine is drained.
 """
-# Expected to fail.
 # Needs root.
 import os
 import shutil

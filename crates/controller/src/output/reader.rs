@@ -93,7 +93,7 @@ impl Reader {
     }
 
     /// Goes on to the next segment, and returns what it has passed over.
-    fn skip_segment(&mut self) -> Range<u64> {
+    pub(super) fn skip_segment(&mut self) -> Range<u64> {
         let (from, mut segments) = (std::mem::take(&mut self.offset), self.segments.iter());
         while self.offset <= from
             && let Some(segment) = segments.next()

@@ -126,7 +126,9 @@ impl Writer {
         let current = current.ok_or_else(|| Error::Refused(format!("job {job} has ended")))?;
         let open = match &mut self.open {
             Some(open) => open,
-            closed => closed.insert(Open::try_open(leader, job, &mut self.opening).await?),
+            closed => closed.insert(
+                Open::try_open(leader, job, !writers.contains(&job), &mut self.opening).await?,
+            ),
         };
 
         let records = sent.into_iter().flat_map(|(_, records)| records).zip(current);
@@ -239,12 +241,14 @@ impl Open {
     async fn try_open(
         leader: &Leader,
         job: JobId,
+        is_array: bool,
         opening: &mut JoinSet<Result<Self>>,
     ) -> Result<Self> {
         if opening.is_empty() {
             let (segments, _) = leader.decide(|state| state.output(job)).await?;
             let bytes: u64 = segments.iter().map(|segment| segment.len).sum();
-            let open = Self::after_confirmed(Reader::new(leader.store.clone(), segments, 0));
+            let open =
+                Self::after_confirmed(Reader::new(leader.store.clone(), segments, 0), is_array);
             if bytes <= AWAITED_READ_BYTES {
                 return open.await;
             }
@@ -254,10 +258,19 @@ impl Open {
         opening.try_join_next().ok_or_else(not_yet)?.map_err(|_| Error::NotLeader)?
     }
 
-    /// Reads all that was confirmed, to learn where each thread had got to.
-    async fn after_confirmed(mut reader: Reader) -> Result<Self> {
+    /// Reads all that was confirmed, to learn where each thread had got to. An array goes on past
+    /// a loss, which fails only the tasks that were running then.
+    async fn after_confirmed(mut reader: Reader, is_array: bool) -> Result<Self> {
         let (mut ends, mut voided) = (Ends::new(), Voided::default());
-        while let Some(records) = reader.next(PIECE_BYTES).await? {
+        loop {
+            let records = match reader.next(PIECE_BYTES).await {
+                Err(Error::Lost(_)) if is_array => {
+                    reader.skip_segment();
+                    continue;
+                }
+                outcome => outcome?,
+            };
+            let Some(records) = records else { break };
             let next_offsets = records.iter().skip(1).map(|(at, _)| *at).chain([reader.offset]);
             for ((at, record), next_at) in records.iter().zip(next_offsets) {
                 let chunk = &record.chunk;

@@ -15,6 +15,7 @@ const SAVES_PER_S: usize = 100;
 #[derive(Default)]
 pub(super) struct Disks {
     bad: BTreeSet<NodeId>,
+    pub crowded: BTreeSet<NodeId>,
     histories: BTreeMap<NodeId, DiskHistory>,
     unsaved: BTreeSet<NodeId>,
     next_save: Duration,
@@ -29,6 +30,10 @@ impl Disks {
         match report.is_disk_bad() {
             true => self.bad.insert(node),
             false => self.bad.remove(&node),
+        };
+        match report.is_disk_crowded {
+            true => self.crowded.insert(node),
+            false => self.crowded.remove(&node),
         };
         if self.histories.entry(node).or_default().hear(boot, report.journal) {
             self.unsaved.insert(node);
@@ -54,6 +59,7 @@ impl State {
 
     pub(super) fn forget_disk(&mut self, node: NodeId) {
         self.disks.bad.remove(&node);
+        self.disks.crowded.remove(&node);
         self.disks.histories.remove(&node);
         self.disks.unsaved.remove(&node);
         self.writes.delete(Key::Disk(node));

@@ -164,7 +164,7 @@ impl State {
         (output, count(blobs, "controller", "these uploads"))
     }
 
-    /// Fails the running jobs whose output is lost. The list of losses is not saved, so an ended
+    /// Fails the running jobs and tasks whose output is lost. The list of losses is not saved, so an ended
     /// job is whole again if a disk turns up.
     pub fn note_losses(&mut self, survey: &Survey) {
         // A controller that is away brings back nothing that was lost.
@@ -176,7 +176,18 @@ impl State {
         }
         let running = self.jobs.iter().filter(|(_, job)| job.history.end.is_none());
         let broken = running.filter(|(_, job)| self.has_lost_output(job, 0..u64::MAX));
-        for job in Vec::from_iter(broken.map(|(id, _)| *id)) {
+        let victims = broken.flat_map(|(&id, job)| {
+            let Some(tasks) = &job.tasks else { return vec![id] };
+            let is_hit =
+                |task| self.has_lost_output(job, self.output_span(JobRef { job: id, task }).0);
+            tasks
+                .running
+                .iter()
+                .filter(|(index, _)| is_hit(Some(**index)))
+                .map(|it| *it.1)
+                .collect()
+        });
+        for job in Vec::from_iter(victims) {
             self.step_ending(job, &Event::Discard(Outcome::Broken(OUTPUT_LOST.into())));
         }
     }

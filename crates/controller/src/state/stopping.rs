@@ -12,6 +12,8 @@ use tidewater_protocol::ending::{Action, Ending, Event, Phase};
 
 /// A job may stop waiting for its threads' last output when none has come for this long.
 const OUTPUT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A thread that needs a store which has failed may never be saved, or finish its replay.
+const CATCH_UP_WITHOUT_STORE: Duration = Duration::from_secs(20);
 /// The nodes that could make room for a lost thread take turns, since one may be unable to.
 const TURN_TO_MAKE_WAY: Duration = Duration::from_secs(5);
 /// A longer gap between ticks was the leader's own pause, in which no thread could have been heard.
@@ -24,6 +26,7 @@ pub(super) struct Stops {
     quiet_for: BTreeMap<JobId, Duration>,
     /// The node on which a job's threads are to make way for a lost one.
     making_way: BTreeMap<JobId, NodeId>,
+    store_failed_at: BTreeMap<JobId, Duration>,
     ticked_at: Duration,
 }
 
@@ -34,6 +37,7 @@ impl Stops {
 
     pub fn remove(&mut self, job: JobId) {
         self.quiet_for.remove(&job);
+        self.store_failed_at.remove(&job);
     }
 
     pub fn must_make_way(&self, job: JobId, node: NodeId) -> bool {
@@ -70,6 +74,14 @@ impl State {
         } else if key.is_some() && key != history.cancel_key {
             self.step_ending(job, &Event::Hurry);
         }
+    }
+
+    /// Nodes repeat this for as long as a thread waits for the store.
+    pub(super) fn stop_for_store(&mut self, job: JobId, outcome: Outcome) {
+        let failed_at = *self.stopping.store_failed_at.entry(job).or_insert(self.now);
+        let event =
+            if self.now < failed_at + CATCH_UP_WITHOUT_STORE { Event::Stop } else { Event::Abort };
+        self.step_ending(job, &event(outcome));
     }
 
     fn ending(&self, job: JobId) -> Ending<'_> {

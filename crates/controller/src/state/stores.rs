@@ -346,7 +346,7 @@ impl State {
         match error {
             _ if !self.uses_stores(job) => {}
             error if error.may_pass() => _ = self.note_store_trouble(job, &error.to_string()),
-            error => self.step_ending(job, &Event::Abort(Outcome::Broken(error.to_string()))),
+            error => self.stop_for_store(job, Outcome::Broken(error.to_string())),
         }
     }
 

@@ -49,6 +49,7 @@ impl Session {
                 exposed_threads: exposed.into_iter().sum(),
                 is_disk_hung: self.node.disk.is_hung(),
                 is_disk_failing: self.node.is_disk_failing.load(Relaxed),
+                is_disk_crowded: self.node.is_disk_crowded.load(Relaxed),
                 accepts_one_copy: self.node.single_machine,
                 keeps_losing_copies: self.node.chains.keeps_losing_copies()
                     || self.node.volumes.keeps_losing_copies(),
@@ -179,6 +180,7 @@ impl Session {
             .for_each(|(time, asked_at)| self.on_steady_time(time, asked_at));
         self.on_time_advice(advice.agreed_time, advice.clock_is_in_doubt);
         self.members_version = advice.members_version;
+        self.saves.crowded_disks = advice.crowded_disks;
         if self.roster.set_bad_disks(advice.bad_disks) || !advice.members.is_empty() {
             self.roster.update(advice.members);
             self.check_holders();

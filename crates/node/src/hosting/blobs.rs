@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use tidewater_model::{Digest, Job, JobId};
 use tidewater_protocol::wire::control::{Reply, Request};
 use tidewater_protocol::wire::peer;
-use tidewater_storage::Blobs;
+use tidewater_storage::{BlobWriter, Blobs};
 use tidewater_worker::host::{Checksums, ChecksumsBuilder, JobFile};
 use tokio::task::spawn_blocking;
 
@@ -53,6 +53,8 @@ pub struct Library {
     disk: Arc<DiskWatch>,
     /// Each blob, and when it was last seen in use.
     loans: Mutex<HashMap<Digest, (Loan, Instant)>>,
+    /// Held while unused blobs are removed, so that nobody calls the disk full meanwhile.
+    removing: Mutex<()>,
     found_damage_at: Arc<Mutex<Option<Instant>>>,
     /// When each job's worker was last believed about damage.
     claims: Mutex<HashMap<JobId, Instant>>,
@@ -67,9 +69,14 @@ pub struct Files {
     _loans: Vec<Loan>,
 }
 
-impl Files {
-    pub fn are_on_disk(&self) -> bool {
-        self.inputs.iter().chain([&self.program]).all(|file| file.path.exists())
+/// A blob that is being written. Dropping it removes its file, which must not stop the node if the disk hangs.
+struct Unfinished(Option<BlobWriter>);
+
+impl Drop for Unfinished {
+    fn drop(&mut self) {
+        if let Some(writer) = self.0.take() {
+            spawn_blocking(|| drop(writer));
+        }
     }
 }
 
@@ -84,6 +91,7 @@ impl Library {
             loans: Mutex::new(found.collect()),
             blobs,
             disk,
+            removing: Mutex::default(),
             found_damage_at: Arc::default(),
             claims: Mutex::default(),
         }
@@ -101,7 +109,7 @@ impl Library {
     }
 
     /// Keeps trying until it has them all. Those that are `doubted` are read back first.
-    pub async fn fetch(&self, node: &Node, job: &Job, doubted: bool) -> Files {
+    pub async fn fetch(&self, node: &Arc<Node>, job: &Job, doubted: bool) -> Files {
         let spec = &job.spec;
         let doubted_at = (doubted || self.has_found_damage_lately()).then(Instant::now);
         let doubted_at = doubted_at.or(self.claims.lock().get(&job.id).copied());
@@ -113,6 +121,9 @@ impl Library {
             stream::iter(borrowing).buffered(FILES_AT_ONCE).unzip().await;
         let remote =
             if spec.has_remote_inputs { Some(node.caches.open(node, job).await) } else { None };
+        if let Some(cache) = &remote {
+            cache.prepare(node).await;
+        }
         Files { _loans, program: inputs.remove(0), inputs, remote }
     }
 
@@ -124,7 +135,7 @@ impl Library {
     /// Returns once the blob is on disk, and has been seen whole since it was last doubted.
     async fn borrow(
         &self,
-        node: &Node,
+        node: &Arc<Node>,
         digest: Digest,
         least_bytes: u64,
         doubted_at: Option<Instant>,
@@ -132,7 +143,7 @@ impl Library {
         let loan = self.loan(digest);
         let mut checked = loan.lock().await;
         let began = Instant::now();
-        let is_trusted = checked.at > doubted_at && self.blobs.path(digest).exists();
+        let is_trusted = checked.at > doubted_at && self.size_of(digest).await.is_some();
         if !is_trusted && !self.read_back(digest, &mut checked).await {
             let checksums = self.copy_from_anywhere(node, digest, least_bytes).await;
             *checked = Checked { at: Some(began), checksums };
@@ -140,6 +151,11 @@ impl Library {
         let file = JobFile { path: self.blobs.path(digest), checksums: checked.checksums.clone() };
         drop(checked);
         (loan, file)
+    }
+
+    async fn size_of(&self, digest: Digest) -> Option<u64> {
+        let (path, disk) = (self.blobs.path(digest), self.disk.clone());
+        Some(spawn_blocking(move || disk.time(|| path.metadata())).await.ok()?.ok()?.len())
     }
 
     /// Says whether the copy is whole. Removes one that has rotted.
@@ -171,22 +187,28 @@ impl Library {
         true
     }
 
-    async fn copy_from_anywhere(&self, node: &Node, digest: Digest, least_bytes: u64) -> Checksums {
+    async fn copy_from_anywhere(
+        &self,
+        node: &Arc<Node>,
+        digest: Digest,
+        least_bytes: u64,
+    ) -> Checksums {
         if let Some(checksums) = self.copy_from_peer(node, digest, least_bytes).await {
             return checksums;
         }
         loop {
             match self.copy_from_controllers(node, digest).await {
                 Ok(checksums) => return checksums,
-                Err(error) => self.on_failed_copy(node, digest, error),
+                Err(error) => Self::on_failed_copy(node, digest, error).await,
             }
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
     }
 
-    fn on_failed_copy(&self, node: &Node, digest: Digest, error: io::Error) {
+    async fn on_failed_copy(node: &Arc<Node>, digest: Digest, error: io::Error) {
         tracing::warn!("cannot store {digest}, and will try again: {error}");
-        if !self.make_room()
+        let sweeper = node.clone();
+        if !spawn_blocking(move || sweeper.library.make_room()).await.unwrap_or(false)
             && let Some(session) = &*node.session.lock()
         {
             session.post(move |session| session.on_unstorable_file(digest, &error));
@@ -254,24 +276,29 @@ impl Library {
         let mut pieces =
             stream::iter([Ok(first)]).chain(stream::iter(rest).buffered(PIECES_IN_FLIGHT));
         let (blobs, disk) = (self.blobs.clone(), self.disk.clone());
-        let mut writer = spawn_blocking(move || disk.time(|| blobs.writer(digest))).await??;
+        let mut writer =
+            spawn_blocking(move || disk.time(|| blobs.writer(digest)).map(Some).map(Unfinished))
+                .await??;
         let mut checksums = Box::<ChecksumsBuilder>::default();
         while let Some((bytes, _)) = pieces.next().await.transpose()? {
             checksums.update(&bytes);
             let disk = self.disk.clone();
-            let write = move || disk.time(|| writer.write_all(&bytes)).map(|()| writer);
+            let write = move || {
+                disk.time(|| writer.0.as_mut().expect("it is unfinished").write_all(&bytes))
+                    .map(|()| writer)
+            };
             writer = spawn_blocking(write).await??;
         }
         let disk = self.disk.clone();
+        let writer = writer.0.take().expect("it is unfinished");
         spawn_blocking(move || disk.time(|| writer.finish())).await??;
         Ok(checksums.finish())
     }
 
     /// A piece for another node, and the size of the whole. Waits while the blob is being fetched.
     pub async fn lend(&self, digest: Digest, offset: u64, len: u32) -> Option<(Bytes, u64)> {
-        let is_coming =
-            |(loan, _): &(Loan, _)| loan.try_lock().is_err() && !self.blobs.path(digest).exists();
-        while self.loans.lock().get(&digest).is_some_and(is_coming) {
+        let is_busy = || self.loans.lock().get(&digest).is_some_and(|it| it.0.try_lock().is_err());
+        while is_busy() && self.size_of(digest).await.is_none() {
             tokio::time::sleep(LOOK_EVERY).await;
         }
         let (blobs, disk) = (self.blobs.clone(), self.disk.clone());
@@ -288,8 +315,10 @@ impl Library {
             .filter(|(_, (loan, _))| Arc::strong_count(loan) > 1)
             .map(|(digest, (loan, _))| (*digest, loan.clone()))
             .collect();
-        let size = |digest| self.blobs.path(digest).metadata().map_or(0, |file| file.len());
-        let total_bytes: u64 = in_use.iter().map(|(digest, _)| size(*digest)).sum();
+        let mut total_bytes = 0;
+        for (digest, _) in &in_use {
+            total_bytes += self.size_of(*digest).await.unwrap_or(0);
+        }
         let period = Duration::from_secs(total_bytes / SCRUB_BYTES_PER_S);
         for (digest, loan) in in_use {
             let Ok(mut checked) = loan.try_lock() else { continue };
@@ -309,20 +338,27 @@ impl Library {
         self.remove_unused(Duration::ZERO) > 0
     }
 
+    /// It blocks, but never with the list of loans locked.
     fn remove_unused(&self, kept_for: Duration) -> usize {
-        let mut loans = self.loans.lock();
-        let before = loans.len();
-        loans.retain(|digest, (loan, used)| {
+        let (_turn, mut unused) = (self.removing.lock(), Vec::new());
+        for (digest, (loan, used)) in self.loans.lock().iter_mut() {
             if Arc::strong_count(loan) > 1 {
                 *used = Instant::now();
-                return true;
+            } else if used.elapsed() >= kept_for {
+                unused.extend(loan.clone().try_lock_owned().map(|checked| (*digest, checked)));
             }
-            used.elapsed() < kept_for
-                || self
-                    .blobs
-                    .remove(*digest)
-                    .is_err_and(|error| error.kind() != io::ErrorKind::NotFound)
-        });
-        before - loans.len()
+        }
+        let mut removed = 0;
+        for (digest, mut checked) in unused {
+            if self.disk.time(|| self.blobs.remove(digest)).is_ok() {
+                (*checked, removed) = (Checked::default(), removed + 1);
+                drop(checked);
+                let mut loans = self.loans.lock();
+                if loans.get(&digest).is_some_and(|(loan, _)| Arc::strong_count(loan) == 1) {
+                    loans.remove(&digest);
+                }
+            }
+        }
+        removed
     }
 }

@@ -127,13 +127,6 @@ impl Session {
         }
     }
 
-    /// The folder is only a cache, so somebody may have emptied it.
-    pub fn fetch_files_if_missing(&mut self, job: JobId) {
-        if self.hosted(job).files.as_ref().is_some_and(|files| !files.are_on_disk()) {
-            self.fetch_files_again(job);
-        }
-    }
-
     /// Only those that are missing or damaged are copied. The job must have no worker.
     pub fn fetch_files_again(&mut self, job: JobId) {
         let (node, session) = (self.node.clone(), self.handle.clone());

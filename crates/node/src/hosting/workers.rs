@@ -116,7 +116,6 @@ impl Session {
         let short_slices = crate::cpu::wants_short_slices(self.node.spec.cpus);
         let anchor = self.node.clock.steady().anchor();
         let (clock_origin, machine) = (self.node.clock.origin(), self.node.spec.machine.clone());
-        self.fetch_files_if_missing(job);
         let mail_debt_bytes = self.mail_debts.elsewhere_bytes(job);
         if let Some(why) = self.why_program_has_no_room(job) {
             return Err(std::io::Error::other(why));

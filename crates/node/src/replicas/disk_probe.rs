@@ -5,7 +5,7 @@
 use crate::Node;
 use rustix::fs::{Advice, fadvise};
 use rustix::io::Errno;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::{fs::File, io, path::Path, time::Duration};
 
@@ -21,6 +21,9 @@ pub async fn keep_probing(node: Arc<Node>) {
                 true => Ok(()),
                 false => node.disk.time(|| probe(&node.dir).and_then(|()| look_for_files(&node))),
             };
+            if node.is_disk_crowded.load(Relaxed) {
+                measure_crowding(&node);
+            }
             let failure = outcome.err().filter(is_the_disks_fault);
             let was_failing = node.is_disk_failing.swap(failure.is_some(), Relaxed);
             if let Some(error) = failure.filter(|_| !was_failing) {
@@ -30,6 +33,15 @@ pub async fn keep_probing(node: Arc<Node>) {
             }
         })
         .await;
+    }
+}
+
+/// A checkpoint needs as much room again to be replaced, and more copies come before others hear of this. It blocks.
+pub fn measure_crowding(node: &Node) {
+    let heap = node.dir.join("chains/heap");
+    if let (Ok(held), Ok(disk)) = node.disk.time(|| (heap.metadata(), rustix::fs::statvfs(&heap))) {
+        node.is_disk_crowded
+            .store(3 * held.blocks() * 512 > disk.f_bavail * disk.f_frsize, Relaxed);
     }
 }
 

@@ -176,6 +176,9 @@ impl Intake {
         node.disk.time(|| node.rest_on(jobs, self.seen));
         let commit = |finished| node.disk.time(|| node.chains.commit(finished));
         let answers = act_on_allowed(finished, allowed, Refusal::Fenced, commit);
+        if answers.iter().any(Result::is_ok) {
+            super::disk_probe::measure_crowding(node);
+        }
         let committed = keys.into_iter().zip(answers).chain(self.refused);
         let mut committed = Committed::from_iter(committed);
         make_room_if_refused(node, committed.iter_mut().map(|(_, answer)| answer));

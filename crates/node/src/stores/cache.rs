@@ -38,7 +38,7 @@ struct Shared {
     owner: (TenantId, JobId),
     access: Access,
     inputs: Arc<[RemoteInput]>,
-    /// Set once it has had a worker.
+    /// Set once a job here has been made ready for a worker.
     running: Mutex<Option<Running>>,
 }
 
@@ -96,11 +96,22 @@ impl Cache {
         (&self.shared.access, &self.shared.inputs)
     }
 
-    /// Serves a new worker of the job.
-    pub fn connect(&self, node: &Arc<Node>, job: JobId) -> io::Result<RemoteSetup> {
+    /// Makes its file ahead of the first worker, where a hung disk stops nothing else. A failure shows at [`Self::connect`].
+    pub async fn prepare(&self, node: &Arc<Node>) {
+        let (this, node) = (Self { shared: self.shared.clone(), lingers: false }, node.clone());
+        _ = tokio::task::spawn_blocking(move || node.disk.time(|| this.running(&node).map(drop)))
+            .await;
+    }
+
+    fn running(&self, node: &Arc<Node>) -> io::Result<Running> {
         let mut running = self.shared.running.lock();
         let started = running.take().map_or_else(|| self.start(node), Ok)?;
-        let Running { slots, workers } = running.insert(started).clone();
+        Ok(running.insert(started).clone())
+    }
+
+    /// Serves a new worker of the job.
+    pub fn connect(&self, node: &Arc<Node>, job: JobId) -> io::Result<RemoteSetup> {
+        let Running { slots, workers } = self.running(node)?;
         let (ours, socket) = UnixStream::pair()?;
         ours.set_nonblocking(true)?;
         workers.send((job, ours)).map_err(io::Error::other)?;

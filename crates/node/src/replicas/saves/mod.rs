@@ -57,6 +57,7 @@ pub struct State {
     appends: append::Queues,
     gathering: gathering::Gathering,
     shunned: BTreeMap<NodeId, Instant>,
+    pub crowded_disks: Vec<NodeId>,
     rest: Rest,
 }
 

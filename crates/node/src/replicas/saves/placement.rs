@@ -21,6 +21,12 @@ impl Session {
         let billet = self.billet(key, now);
         let (current, retreat) =
             (self.threads[&key].copy.keeper.holders(), &self.jobs[&key.job].retreat);
+        // Many nodes may retreat to one, whose disk their copies would fill.
+        let has_room = |node: &NodeId| {
+            !self.saves.crowded_disks.contains(node) || current.iter().any(|it| it.node == *node)
+        };
+        let billet = billet.filter(has_room);
+        let retreat = &Vec::from_iter(retreat.iter().copied().filter(|it| has_room(&it.0)));
         let choose = |usable: &dyn Fn(NodeId) -> bool| {
             self.roster.choose(key, self.seat.node, current, billet, retreat, usable)
         };
