@@ -58,4 +58,4 @@ begun again, it hashed 100,000 results of `rcpss` and `rsqrtss` at its birth and
 
 That proof is also a hole: no mask hides those instructions, so a thread that uses them may replay differently on the other vendor, and fail its job. Recording the kind with every checkpoint, and
 checkpointing at each crossing, would mend the replay, but the answer would still depend on where a thread had run. Searching programs for the opcodes was dropped on paper, as two bytes match by
-chance. `tidewater run --one-cpu-kind` keeps such a job to identical processors. It is the user who must know to ask.
+chance. `tidewater run --one-cpu-kind` keeps such a job to identical processors. The user had to know to ask, until [`run` looked](bugs/fast-math-depends-on-placement.md).

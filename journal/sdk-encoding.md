@@ -64,4 +64,7 @@ A tuple struct that skips a field on one side is refused, if its lengths then di
 
 [A later fix](bugs/value-arrives-as-another.md) closes those two, and finds most flattened variants that write no field.
 
+**Comparing memory was then built,** for the flattened fields that write nothing. Inside a tagged enum, `Fast {}`, `Exact {}`, `None`, an empty struct and a struct of skipped options all gave the same 29 bytes.
+Comparing the value's own bytes with a decoded copy's caught the two that change, and passed `Fast {}` and the empty struct. But it refused the sound struct of options in 1,000 tries of 1,000, since a `None` leaves bytes unset, and reading those is undefined. It was dropped.
+
 **Tests.** `crates/sdk/src/encode/tests.rs` and `nestings.rs`, and `tests/cases/mpi/skipped-variant-becomes-the-next.py`.

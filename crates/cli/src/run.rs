@@ -92,8 +92,8 @@ pub struct Args {
     // Instructions such as `rcpss` give other answers on Intel than on AMD, and this keeps a job's
     // answer and its replay from depending on where it ran. Neither gain nor cost was measured. It
     // is off because it leaves the job fewer nodes, and most programs never use those instructions.
-    // Turn it on for one that does, if the cluster's processors differ. See journal/fleet.md.
-    /// Keep to identical processors, as a program built with -Ofast or -ffast-math should
+    // Those that ship them get it unasked. Turn it on for one that generates them. See journal/fleet.md.
+    /// Keep to identical processors, as a job that compiles with -ffast-math should
     #[arg(long)]
     one_cpu_kind: bool,
     // This frees the terminal. It is off so that `run` acts as the program itself would. Turn it on

@@ -152,8 +152,18 @@ impl Client {
         let InputFiles { mut files, remote, attributes, .. } =
             InputFiles::gather(launch, found, image.as_ref().map(|it| &it.manifest))?;
         let stores = launch.stores(remote)?;
+        let cluster = self.cluster()?;
+        let has_estimates = || {
+            let shipped = image.iter().flat_map(|it| it.folders.iter().chain([&it.others]));
+            shipped
+                .chain([&files])
+                .flat_map(Files::values)
+                .chain([&program])
+                .any(|it| crate::estimates::are_in(it))
+        };
+        let one_cpu_kind = launch.one_cpu_kind || cluster.has_mixed_cpus && has_estimates();
         let packs = Pack::all(launch.take_files_to_pack(&mut files))?;
-        if self.cluster()?.job_format < ClusterInfo::JOB_FORMAT {
+        if cluster.job_format < ClusterInfo::JOB_FORMAT {
             return Err(Error::Invalid(
                 "the cluster runs an earlier release, which would misread this job; upgrade it, or use its own `tidewater`".into(),
             ));
@@ -183,7 +193,7 @@ impl Client {
             ranks: launch.ranks,
             memory_cap_bytes: launch.memory_cap_bytes,
             checkpoint_every_s: launch.checkpoint_every.map(|every| every.as_secs_f64()),
-            one_cpu_kind: launch.one_cpu_kind,
+            one_cpu_kind,
             recovery: launch.recovery,
             batch: launch.batch.clone(),
             stores,

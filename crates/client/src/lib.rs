@@ -15,6 +15,7 @@
 mod config;
 mod download;
 mod error;
+mod estimates;
 mod http;
 mod image;
 mod input_files;

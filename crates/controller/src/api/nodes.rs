@@ -28,15 +28,20 @@ pub async fn cluster(
     caller: Caller,
     State(controller): State<Arc<Controller>>,
 ) -> Result<Json<ClusterInfo>> {
-    let tenant = caller.decide(|state| match caller.scope {
-        Scope::Admin => None,
-        Scope::Tenant(id) => Some(state.tenant_name(id)),
+    let facts = caller.decide(|state| {
+        let tenant = match caller.scope {
+            Scope::Admin => None,
+            Scope::Tenant(id) => Some(state.tenant_name(id)),
+        };
+        (tenant, state.has_mixed_cpus())
     });
+    let (tenant, has_mixed_cpus) = facts.await?;
     Ok(Json(ClusterInfo {
         version: env!("CARGO_PKG_VERSION").into(),
         job_format: ClusterInfo::JOB_FORMAT,
         leader: controller.settings.address.clone(),
-        tenant: tenant.await?,
+        tenant,
+        has_mixed_cpus,
         now_at: clock::unix_s(),
         effort: (caller.scope == Scope::Admin).then(|| *caller.leader.effort.lock()),
     }))

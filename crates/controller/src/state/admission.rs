@@ -227,6 +227,11 @@ impl State {
         })
     }
 
+    pub fn has_mixed_cpus(&self) -> bool {
+        let mut kinds = self.nodes.values().map(|node| node.member.spec.cpu.kind);
+        kinds.next().is_some_and(|first| kinds.any(|kind| kind != first))
+    }
+
     /// The need that the most CPUs meet. Masking has a price, so an exact kind wins a tie. Drained
     /// nodes count, but the job is never bound to them alone while there are others.
     fn cpu_need(&self, one_kind: bool) -> Result<CpuNeed> {

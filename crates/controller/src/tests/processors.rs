@@ -38,6 +38,23 @@ fn a_job_that_asks_for_one_kind_gets_the_commonest() {
 }
 
 #[test]
+fn a_program_built_with_fast_math_keeps_to_one_kind_unasked() {
+    for features in ["-msse2", "-mavx"] {
+        let rig = Rig::start(LONG_LEASE);
+        let source = rig.program.with_extension("c");
+        fs::write(&source, "int main(int n, char **v) { return 1 / __builtin_sqrtf(n); }").unwrap();
+        let mut gcc = Command::new("gcc");
+        gcc.args(["-static-pie", "-O2", "-ffast-math", features, "-o"])
+            .args([&rig.program, &source]);
+        assert!(gcc.status().unwrap().success());
+        let [_, old, _] =
+            [("new", NEW), ("old", OLD), ("twin", OLD)].map(|(name, cpu)| rig.join_with(name, cpu));
+        rig.client.start(&rig.launch(12)).unwrap();
+        assert_eq!(rig.need_shown_to(old), CpuNeed::Kind(OLD.kind));
+    }
+}
+
+#[test]
 fn a_machine_that_cannot_hide_features_is_kept_from_such_a_job() {
     let rig = Rig::start(LONG_LEASE);
     let [.., odd] = [("new", NEW), ("old", OLD), ("odd", CANNOT_MASK)]

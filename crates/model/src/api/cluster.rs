@@ -17,6 +17,9 @@ pub struct ClusterInfo {
     pub tenant: Option<String>,
     /// The leader's clock.
     pub now_at: f64,
+    /// The nodes' processors differ, so a program that was built with `-ffast-math` needs `one_cpu_kind`.
+    #[serde(default)]
+    pub has_mixed_cpus: bool,
     /// Shown only to the administrator.
     #[serde(default)]
     pub effort: Option<Effort>,

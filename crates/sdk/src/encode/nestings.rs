@@ -149,6 +149,16 @@ fn known_issue_a_flattened_field_that_writes_nothing_never_changes() {
     check(wrapper::Flat { flat: None::<Empty> }, false);
 }
 
+/// It is refused since it cannot be told from a flattened variant with no field, which would change.
+#[test]
+#[ignore = "expected to fail"]
+fn known_issue_a_flattened_struct_with_every_field_left_out_arrives() {
+    types! {
+        struct Options { #[serde(skip_serializing_if = "Option::is_none")] limit: Option<u32> }
+    }
+    nest(wrapper::Flat { flat: Options { limit: None } }, true);
+}
+
 #[test]
 fn a_field_that_is_renamed_on_one_side_never_changes() {
     types! {

@@ -91,6 +91,7 @@ impl Space {
             return Ok(&mut []);
         }
         self.check(address, len, libc::PROT_WRITE)?;
+        self.prepare_write(address..address + len);
         // SAFETY: as above, and it is writable.
         Ok(unsafe { slice::from_raw_parts_mut(address as *mut u8, len as usize) })
     }
@@ -121,6 +122,7 @@ impl Space {
         let fixed = range.end.min(end).saturating_sub(range.start.max(start));
         fixed == len
             || fixed + self.layout.mapped_bytes(range.clone(), |a| a.protection & need != 0) == len
+                && self.guarding.wanted.allows(&range, libc::PROT_READ)
             || need == libc::PROT_READ && self.files.inputs.hold(&range)
             || self
                 .layout

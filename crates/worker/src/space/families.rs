@@ -178,6 +178,7 @@ impl Space {
     pub fn copy_out(&mut self, room: Range<u64>) -> io::Result<Snapshot> {
         let snapshot = self.empty_snapshot(room)?;
         for (range, access, place) in snapshot.contents() {
+            self.lift_guards(range.clone(), libc::PROT_READ);
             if access.protection == 0 {
                 self.backing.protect(range.clone(), libc::PROT_READ)?;
             }
@@ -210,6 +211,7 @@ impl Space {
 
     fn move_contents(&mut self, snapshot: &Snapshot) -> io::Result<()> {
         for (range, access, place) in snapshot.contents() {
+            self.lift_guards(range.clone(), libc::PROT_WRITE);
             if !access.is_plain() {
                 self.backing.protect(range.clone(), Access::PLAIN.protection)?;
             }

@@ -1,4 +1,5 @@
-//! Protects the parts of blocks that the running process has mapped, as it asked.
+//! Protects the parts of blocks that the running process has mapped, as it asked, and the pages of its private
+//! views that lie past their files' ends, or whose first stores must be noticed.
 //!
 //! A block is also a file's bytes, which the worker reads and writes for any process. So the worker lifts the guards
 //! that are in its way, and puts them back before the thread runs.
@@ -20,6 +21,8 @@ pub(super) struct Guarding {
     pub wanted: Guards,
     applied: Guards,
     is_behind: bool,
+    /// The guarded pages that the worker has written for the process.
+    pub written: PageSet,
 }
 
 impl Guards {
@@ -30,6 +33,10 @@ impl Guards {
     pub fn forbid(&mut self, pages: &PageSet) {
         (self.unwritable, self.unreadable) =
             (self.unwritable.union(pages), self.unreadable.union(pages));
+    }
+
+    pub fn forbid_stores(&mut self, pages: &PageSet) {
+        self.unwritable = self.unwritable.union(pages);
     }
 
     /// Takes nothing away that is allowed already.
@@ -56,23 +63,42 @@ impl Guards {
 
 impl Space {
     pub fn set_guards(&mut self, guards: Guards) {
+        // The worker may read whatever the process may.
+        for run in self.guarding.applied.unreadable.difference(&guards.unreadable).runs() {
+            self.lift_guards(run.clone(), libc::PROT_READ);
+        }
         self.guarding.is_behind = guards != self.guarding.applied;
         self.guarding.wanted = guards;
     }
 
+    #[inline]
+    pub fn take_guarded_writes(&mut self) -> Option<PageSet> {
+        (!self.guarding.written.is_empty()).then(|| std::mem::take(&mut self.guarding.written))
+    }
+
+    /// Must come before the worker writes the process's own memory.
+    #[inline]
+    pub(super) fn prepare_write(&mut self, range: Range<u64>) {
+        if !self.guarding.wanted.allows(&range, libc::PROT_WRITE) {
+            self.guarding.written = self.guarding.written.union(&pages_of(&range));
+        }
+        self.lift_guards(range, libc::PROT_WRITE);
+    }
+
     /// Must come before the thread runs.
     pub fn apply_guards(&mut self) -> io::Result<()> {
-        let Guarding { wanted, applied, is_behind } = &mut self.guarding;
+        let Guarding { wanted, applied, is_behind, .. } = &mut self.guarding;
         if !std::mem::take(is_behind) {
             return Ok(());
         }
         let read_only = |it: &Guards| it.unwritable.difference(&it.unreadable);
+        let freed = applied.unwritable.difference(&wanted.unwritable);
         let changes = [
-            (applied.unwritable.difference(&wanted.unwritable), Access::PLAIN.protection),
             (read_only(wanted).difference(&read_only(applied)), libc::PROT_READ),
             (wanted.unreadable.difference(&applied.unreadable), libc::PROT_NONE),
         ];
         *applied = wanted.clone();
+        self.unguard(&freed)?;
         for (pages, protection) in changes {
             pages
                 .runs()
@@ -82,24 +108,38 @@ impl Space {
         Ok(())
     }
 
-    /// Must come before the worker uses these addresses of a block in that way.
+    /// Must come before the worker uses these addresses in that way, or changes their protection.
     pub(super) fn lift_guards(&mut self, range: Range<u64>, need: i32) {
         if range.is_empty() || self.guarding.applied.allows(&range, need) {
             return;
         }
         let all = self.guarding.applied.unwritable.clone();
-        let pages = range.start & !(PAGE_BYTES - 1)..range.end.next_multiple_of(PAGE_BYTES);
         // Lifting them all takes no more of the process's mappings.
-        self.lift(&all.intersection(&PageSet::from_iter([pages])))
+        self.lift(&all.intersection(&pages_of(&range)))
             .or_else(|_| self.lift(&all))
             .expect("the worker is out of memory for page tables");
     }
 
+    fn unguard(&mut self, pages: &PageSet) -> io::Result<()> {
+        for run in pages.runs() {
+            self.backing.protect(run.clone(), Access::PLAIN.protection)?;
+            let mut protected =
+                self.layout.regions.within(run.clone()).filter(|(_, it)| !it.is_plain());
+            protected
+                .try_for_each(|(part, access)| self.backing.protect(part, access.protection))?;
+        }
+        Ok(())
+    }
+
     fn lift(&mut self, pages: &PageSet) -> io::Result<()> {
-        let plain = Access::PLAIN.protection;
-        pages.runs().iter().try_for_each(|run| self.backing.protect(run.clone(), plain))?;
-        self.guarding.applied.allow(pages, plain);
+        self.unguard(pages)?;
+        self.guarding.applied.allow(pages, Access::PLAIN.protection);
         self.guarding.is_behind = true;
         Ok(())
     }
+}
+
+fn pages_of(range: &Range<u64>) -> PageSet {
+    let pages = range.start & !(PAGE_BYTES - 1)..range.end.next_multiple_of(PAGE_BYTES);
+    PageSet::from_iter([pages])
 }

@@ -377,7 +377,10 @@ impl Space {
     fn forget(&mut self, range: Range<u64>) -> Vec<(Range<u64>, Access)> {
         self.layout.used_bytes -= self.layout.mapped_bytes(range.clone(), |access| access.charged);
         let parts = Vec::from_iter(self.layout.own_regions(range));
-        parts.iter().for_each(|(part, _)| drop(self.layout.regions.remove(part.clone())));
+        for (part, _) in &parts {
+            self.lift_guards(part.clone(), libc::PROT_WRITE);
+            self.layout.regions.remove(part.clone());
+        }
         parts
     }
 

@@ -44,6 +44,13 @@ impl Thread {
                 "segmentation fault (a wild or misaligned pointer, or a privileged instruction)"
                     .into()
             }
+            libc::SIGSEGV if self.is_past_a_files_end(address) => {
+                let what =
+                    format!("bus error at address {address:#x}, past the end of a mapped file");
+                let fault = Fault { signal: libc::SIGBUS, code: libc::BUS_ADRERR, ..fault };
+                return self.signal_fault(fault, format!("{what}, {}", self.whereabouts()));
+            }
+            libc::SIGSEGV if self.allow_first_store(address) => return Next::Resume,
             libc::SIGSEGV if self.stack_may_reach(address) => return Next::GrowStack(address),
             libc::SIGSEGV if self.has_overflowed(address) => self.overflow(),
             libc::SIGSEGV => format!("segmentation fault at address {address:#x}"),

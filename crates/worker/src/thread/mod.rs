@@ -470,6 +470,7 @@ impl Thread {
         self.space.finish_arriving()?;
         let was_shedding = self.system.additions.must_shed_cache;
         let outcome = self.try_next(fx);
+        self.note_writes_to_views();
         if was_shedding != self.system.additions.must_shed_cache
             && !matches!(outcome, Err(Stop::Broken(_)))
         {
@@ -492,6 +493,7 @@ impl Thread {
             _ if self.system.additions.must_shed_cache && self.may_shed_cache() => {
                 self.shed_cache(fx)?
             }
+            Next::Resume if self.check_cpu_limits(fx)? => self.state.next = self.signal_or_resume(),
             Next::Resume => {
                 self.refresh_views(fx)?;
                 self.space.apply_guards()?;

@@ -132,7 +132,7 @@ static void reread(void) {
                     strcpy(map(NULL, PAGE, WRITABLE), "gone")};
     CHECK(mprotect(maps[1], PAGE, PROT_READ) == 0);
     for (int i = 0; i < 4; i++) CHECK(madvise(maps[i], PAGE, MADV_DONTNEED) == 0), printf("[%s]", maps[i]);
-    if (count) CHECK(mremap(maps[0], PAGE, 2 * PAGE, MREMAP_MAYMOVE) == MAP_FAILED && pwrite(file, "new", 3, PAGE) == 3);
+    if (count) CHECK(mremap(maps[0], PAGE, 2 * PAGE, MREMAP_MAYMOVE) == MAP_FAILED && pwrite(file, "new", 3, PAGE) == 3 && *maps[1] == 'n');
 }
 
 static void pointers(void) {

@@ -35,7 +35,6 @@ async fn a_mapped_file_never_silently_reads_as_anything_else() {
     let complaints = rig.first().complaints();
     assert_eq!(rig.succeed().await, on_linux);
     assert!(complaints.contains("growing a shared mapping"), "{complaints}");
-    assert!(complaints.contains("a mapping is a copy"), "{complaints}");
 }
 
 #[tokio::test]

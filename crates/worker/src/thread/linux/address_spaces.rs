@@ -61,6 +61,7 @@ impl Thread {
 
     /// The one that is left is kept only if a process has it.
     fn replace_address_space(&mut self, entered: AddressSpace) {
+        self.note_writes_to_views();
         let spaces = &mut self.system.address_spaces;
         let heap = mem::replace(&mut self.state.process.heap, entered.heap.clone());
         self.space.set_family(entered.family);

@@ -61,7 +61,7 @@ impl Thread {
             major << 8 | minor,
             len,
             BLOCK_BYTES,
-            len.div_ceil(512),
+            self.data_bytes(node).div_ceil(512),
         ];
         stat[..head.len()].copy_from_slice(&head);
         stat[head.len()..][..6].copy_from_slice(times.as_flattened());
@@ -96,7 +96,7 @@ impl Thread {
             [u64::from(libc::STATX_BASIC_STATS) | BLOCK_BYTES << 32, 0],
             [links | USER_ID << 32, USER_ID | mode << 32],
             [inode, len],
-            [len.div_ceil(512), 0],
+            [self.data_bytes(&node).div_ceil(512), 0],
             accessed,
             [0, 0],
             changed,
@@ -123,6 +123,9 @@ impl Thread {
         let links = match node {
             Node::Written(_) if self.behaves_as(Behaviour::V2) => self.modes.names(node),
             Node::Folder(path) if path.ends_with(REMOVED) => 0,
+            Node::Folder(path) if self.behaves_as(Behaviour::V3) && !path.starts_with("/proc") => {
+                self.state.process.tree.links_of_folder(path, &self.program.files.inputs)
+            }
             _ => self.modes.names(node).max(1),
         };
         let device = match node {
@@ -139,6 +142,20 @@ impl Thread {
             links: links.into(),
             len: self.node_len(node),
             times: self.times_of(node),
+        }
+    }
+
+    /// What `statfs` calls the node's, if that stores nothing.
+    pub(super) fn special_file_system(&self, node: &Node) -> Option<u64> {
+        let spelt = |word: &[u8; 4]| Some(u32::from_be_bytes(*word).into());
+        match (node, self.status(node).mode as u32 & libc::S_IFMT) {
+            (Node::ProcFile, _) => Some(libc::PROC_SUPER_MAGIC as u64),
+            (Node::Folder(path), _) if path.split('/').nth(1) == Some("proc") => {
+                Some(libc::PROC_SUPER_MAGIC as u64)
+            }
+            (_, libc::S_IFIFO) if self.modes.names(node) == 0 => spelt(b"PIPE"),
+            (_, libc::S_IFSOCK) => spelt(b"SOCK"),
+            _ => None,
         }
     }
 

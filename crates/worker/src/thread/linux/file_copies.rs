@@ -1,8 +1,10 @@
 //! Read-only shared mappings that [cannot be the file's own block](super::shared_mappings), and so are copies.
 //!
-//! Invariant: such a copy never differs from its file, since any call that could make it differ is refused.
+//! Invariant: such a copy never differs from its file. It follows writes as a [private view](super::private_views) does,
+//! and no writable mapping is allowed beside it.
 
 use super::{shared_mappings::overlap, tree::Node};
+use crate::space::Access;
 use crate::thread::{Outcome, Thread};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -16,7 +18,29 @@ pub(super) struct FileCopy {
     pub range: Range<u64>,
     pub node: Node,
     pub offset: u64,
-    pub was_writable: bool,
+    pub stores: Stores,
+}
+
+/// Whether the process has stored to a view's pages.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Stores {
+    /// It has not, and may not.
+    Forbidden,
+    /// It has not, and the first to each page will fault.
+    Watched,
+    Made,
+    Unknown,
+}
+
+impl Stores {
+    /// For pages that have had none yet.
+    pub fn under(access: Access, node: &Node) -> Self {
+        match node {
+            _ if access.protection & libc::PROT_WRITE == 0 => Self::Forbidden,
+            Node::Written(_) if access.is_plain() && access.lasting => Self::Watched,
+            _ => Self::Unknown,
+        }
+    }
 }
 
 impl FileCopy {
@@ -31,7 +55,18 @@ impl FileCopy {
 }
 
 impl Copies {
-    pub fn add(&mut self, copy: FileCopy) {
+    pub fn add(&mut self, mut copy: FileCopy) {
+        let kind =
+            |it: &FileCopy| (it.address_space, it.stores, it.range.start.wrapping_sub(it.offset));
+        let adjoins = |it: &mut FileCopy| {
+            (it.range.end == copy.range.start || it.range.start == copy.range.end)
+                && (kind(it), &it.node) == (kind(&copy), &copy.node)
+        };
+        for other in Vec::from_iter(self.0.extract_if(.., adjoins)) {
+            copy.range =
+                copy.range.start.min(other.range.start)..copy.range.end.max(other.range.end);
+            copy.offset = copy.offset.min(other.offset);
+        }
         self.0.push(copy);
     }
 
@@ -73,7 +108,7 @@ impl Copies {
 }
 
 impl Thread {
-    /// Must come before this part of the file is changed, or made writable.
+    /// Must come before this part of the file is made writable.
     pub(super) fn check_not_copied(&mut self, file: u64, part: Range<u64>) -> Outcome<()> {
         if self.system.additions.copies.show(file, &part) {
             self.refuse_stale_copy()
@@ -86,12 +121,13 @@ impl Thread {
     pub(super) fn forget_copies(&mut self, range: &Range<u64>) {
         let id = self.system.address_spaces.running.id;
         self.system.additions.copies.unmap(id, range);
-        self.system.additions.private_views.unmap(id, range);
+        if self.system.additions.private_views.unmap(id, range) {
+            self.update_guards();
+        }
     }
 
     pub(super) fn refuse_stale_copy<T>(&mut self) -> Outcome<T> {
-        let what =
-            "changing a file under a shared mapping that is fixed, is executable or found no room";
+        let what = "a writable mapping beside a shared mapping that is fixed, is executable or found no room";
         self.unsupported(what, libc::ETXTBSY)
     }
 }
@@ -104,7 +140,7 @@ fn a_copy_shows_only_what_some_process_still_has_mapped() {
         range: 100..130,
         node: Node::Written(7),
         offset: 10,
-        was_writable: false,
+        stores: Stores::Forbidden,
     });
     copies.unmap(0, &(110..120));
     copies.inherit(0, 1);

@@ -247,6 +247,7 @@ impl Thread {
             self.free_blocks(file, 0, fx)?;
             self.io.note_changed_file();
             self.state.process.tree.contents.remove(&file);
+            self.system.additions.holes.0.remove(&file);
         } else if let Node::Object(id) = *node {
             self.free_object(id)?;
         }
@@ -384,19 +385,16 @@ impl Thread {
         } else if self.is_pipe(&node) {
             return fail(libc::ESPIPE);
         }
-        let (len, knows_holes) = (self.node_len(&node), self.behaves_as(Behaviour::V2));
-        let position = &mut self.open_file(descriptor)?.position;
-        let from = match whence {
-            libc::SEEK_SET => 0,
-            libc::SEEK_CUR => *position,
-            libc::SEEK_END => len,
-            libc::SEEK_DATA | libc::SEEK_HOLE if knows_holes && offset as u64 >= len => {
-                return fail(libc::ENXIO);
+        let (from, offset) = match whence {
+            libc::SEEK_SET => (0, offset),
+            libc::SEEK_CUR => (self.open_file(descriptor)?.position, offset),
+            libc::SEEK_END => (self.node_len(&node), offset),
+            libc::SEEK_DATA | libc::SEEK_HOLE if self.behaves_as(Behaviour::V2) => {
+                (self.seek_by_holes(&node, offset as u64, whence)?, 0)
             }
-            libc::SEEK_DATA if knows_holes => 0,
-            libc::SEEK_HOLE if knows_holes => len - offset as u64,
             _ => return fail(libc::EINVAL),
         };
+        let position = &mut self.open_file(descriptor)?.position;
         *position = from
             .checked_add_signed(offset)
             .filter(|&to| to >> 63 == 0)

@@ -80,14 +80,17 @@ impl Thread {
         Ok(0)
     }
 
-    pub(super) fn statfs(&mut self, into: u64) -> Outcome {
+    pub(super) fn statfs(&mut self, node: &super::Node, into: u64) -> Outcome {
         const LONGEST_NAME_BYTES: u64 = 255;
+        let special = self.special_file_system(node).filter(|_| self.behaves_as(Behaviour::V3));
         let ((total, free), names) = match self.behaves_as(Behaviour::V3) {
+            _ if special.is_some() => ((0, 0), 0),
             true => (self.storage_bytes(), super::folders::MOST_NAMES as u64),
             false => (self.memory_bytes(), 0),
         };
         let free_names = names.saturating_sub(self.state.process.tree.made.len() as u64);
-        let (kind, total, free) = (libc::TMPFS_MAGIC as u64, total / PAGE_BYTES, free / PAGE_BYTES);
+        let (kind, total, free) =
+            (special.unwrap_or(libc::TMPFS_MAGIC as u64), total / PAGE_BYTES, free / PAGE_BYTES);
         let known = [
             kind,
             PAGE_BYTES,

@@ -3,7 +3,7 @@
 //! Each call first gets the memory and the addresses that it needs, which may block, and only then
 //! changes anything.
 
-use super::file_copies::FileCopy;
+use super::file_copies::{FileCopy, Stores};
 use super::{fail, tree::Node};
 use crate::space::Access;
 use crate::thread::{Outcome, Stop, Thread};
@@ -192,13 +192,13 @@ impl Thread {
         }
         let (address_space, additions) =
             (self.system.address_spaces.running.id, &mut self.system.additions);
-        let was_writable = access.protection & libc::PROT_WRITE != 0;
-        let list = if access.shares_file {
-            &mut additions.copies
-        } else {
-            &mut additions.private_views.all
-        };
-        list.add(FileCopy { address_space, range, node, offset, was_writable });
+        let copy =
+            FileCopy { address_space, range, stores: Stores::under(access, &node), node, offset };
+        if access.shares_file {
+            additions.copies.add(copy.clone());
+        }
+        additions.private_views.all.add(copy);
+        self.update_guards();
     }
 
     /// Where the file lies among the inputs, if threads can share its pages as code.
@@ -356,10 +356,7 @@ impl Thread {
         let newly_charged =
             layout.mapped_bytes(range.clone(), |old| access.charged && !old.charged);
         self.afford_mapping(newly_charged, fx)?;
-        if access.charged {
-            let id = self.system.address_spaces.running.id;
-            self.system.additions.private_views.make_writable(id, &range);
-        }
+        self.protect_views(&range, access);
         self.space.protect(range, access)?;
         Ok(0)
     }

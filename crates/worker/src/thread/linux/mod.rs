@@ -11,6 +11,7 @@ mod clock_setting;
 mod clocks;
 mod compat;
 mod counter;
+mod cpu_limits;
 mod delivery;
 mod epoll;
 mod exec;
@@ -25,6 +26,7 @@ mod folders;
 mod fork;
 mod handlers;
 mod held_files;
+mod holes;
 mod inheriting_mutexes;
 mod kill;
 mod large_delivery;
@@ -150,6 +152,10 @@ pub struct Additions {
     /// Those that were made for the wall clock.
     wall_timers: BTreeSet<timers::Key>,
     storage_limit: storage_limit::StorageLimit,
+    /// By file, the addresses past its end that some process has mapped as shared.
+    past_ends: BTreeMap<u64, tidewater_model::PageSet>,
+    holes: holes::Holes,
+    cpu_check: cpu_limits::CpuCheck,
 }
 
 /// What the kernel would keep for a lone process. The rest of several [`processes`] share some of it.
@@ -290,7 +296,7 @@ impl Thread {
     pub(super) fn restore_tasks(&mut self, tasks: Vec<Task>) {
         self.state.process.fibres.all_mut().zip(tasks).for_each(|(fibre, task)| fibre.task = task);
         self.note_next_expiry();
-        self.space.set_guards(self.guards().cloned().unwrap_or_default());
+        self.update_guards();
     }
 
     fn unsupported<T>(&mut self, what: &str, errno: i32) -> Outcome<T> {

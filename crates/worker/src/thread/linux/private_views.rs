@@ -1,10 +1,10 @@
 //! Private mappings of files. Each is a copy, which is read again wherever Linux would show the file's new bytes.
 //!
-//! One that has been writable is read again only after `MADV_DONTNEED`, since nothing tells which pages it has stored to.
+//! A page that has been stored to is read again only after `MADV_DONTNEED`. So the first store to each is made to fault.
 //!
 //! Invariant: a process runs only while none of its views is stale.
 
-use super::file_copies::{Copies, FileCopy};
+use super::file_copies::{Copies, FileCopy, Stores};
 use super::tree::Node;
 use crate::space::Access;
 use crate::thread::{Outcome, Stop, Thread, faults::killed};
@@ -13,6 +13,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use tidewater_model::{PAGE_BYTES, PageSet};
 use tidewater_protocol::thread_io::Effects;
+
+/// Each page costs a fault, and each run two mappings. Past these, a store ends the watch on the pages around it.
+const MOST_STORED_BYTES: u64 = 16 << 20;
+const MOST_STORED_RUNS: usize = 64;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct PrivateViews {
@@ -24,16 +28,30 @@ pub(super) struct PrivateViews {
 }
 
 impl PrivateViews {
-    pub fn unmap(&mut self, address_space: u64, range: &Range<u64>) {
-        let files = self.all.unmap(address_space, range).into_iter().map(|it| it.node);
+    /// Says whether a view was there.
+    pub fn unmap(&mut self, address_space: u64, range: &Range<u64>) -> bool {
+        let gone = self.all.unmap(address_space, range);
+        let files = gone.iter().map(|it| it.node.clone());
         self.released.extend(files.filter(|it| matches!(it, Node::Written(_))));
         self.mark_fresh(address_space, range.clone());
+        !gone.is_empty()
     }
 
-    pub fn make_writable(&mut self, address_space: u64, range: &Range<u64>) {
-        for view in self.all.unmap(address_space, range) {
-            self.all.add(FileCopy { was_writable: true, ..view });
-        }
+    pub fn pages_with(&self, address_space: u64, stores: Stores) -> PageSet {
+        let views = self.all.within(address_space, 0..u64::MAX);
+        views.filter(|it| it.stores == stores).map(|it| it.range).collect()
+    }
+
+    /// Says whether a view is there.
+    fn mark(
+        &mut self,
+        address_space: u64,
+        range: &Range<u64>,
+        new: impl Fn(&FileCopy) -> Stores,
+    ) -> bool {
+        let views = self.all.unmap(address_space, range);
+        views.iter().for_each(|view| self.all.add(FileCopy { stores: new(view), ..view.clone() }));
+        !views.is_empty()
     }
 
     fn mark_stale(&mut self, address_space: u64, range: Range<u64>) {
@@ -52,12 +70,97 @@ impl Thread {
     pub(super) fn outdate_views(&mut self, file: u64, part: Range<u64>) {
         let pages = part.start & !(PAGE_BYTES - 1)..part.end.next_multiple_of(PAGE_BYTES);
         let views = &mut self.system.additions.private_views;
-        let (kept, stale): (Vec<_>, Vec<_>) =
-            views.all.showing(file, pages).partition(|it| it.was_writable);
-        stale.into_iter().for_each(|it| views.mark_stale(it.address_space, it.range));
-        if !kept.is_empty() || self.contents(file).was_mapped {
+        let mut is_in_doubt = false;
+        for view in Vec::from_iter(views.all.showing(file, pages)) {
+            match view.stores {
+                Stores::Forbidden | Stores::Watched => {
+                    views.mark_stale(view.address_space, view.range)
+                }
+                Stores::Made => {}
+                Stores::Unknown => is_in_doubt = true,
+            }
+        }
+        if is_in_doubt || self.contents(file).was_mapped {
             self.warn_of_stale_view();
         }
+    }
+
+    /// The file has lost this part, and so its views have, whatever was stored there.
+    pub(super) fn cut_views(&mut self, file: u64, part: Range<u64>) {
+        self.outdate_views(file, part.clone());
+        let views = &mut self.system.additions.private_views;
+        let pages = part.start.next_multiple_of(PAGE_BYTES)..part.end.next_multiple_of(PAGE_BYTES);
+        for view in Vec::from_iter(views.all.showing(file, pages).filter(follows_length)) {
+            views.mark_stale(view.address_space, view.range);
+        }
+    }
+
+    /// The pages of the running process's views that lie past their files' ends.
+    pub(super) fn views_past_ends(&self) -> impl Iterator<Item = Range<u64>> {
+        let id = self.system.address_spaces.running.id;
+        self.system
+            .additions
+            .private_views
+            .all
+            .within(id, 0..u64::MAX)
+            .filter(follows_length)
+            .filter_map(|view| {
+                let held_bytes = self
+                    .node_len(&view.node)
+                    .next_multiple_of(PAGE_BYTES)
+                    .saturating_sub(view.offset);
+                Some(view.range.start.saturating_add(held_bytes)..view.range.end)
+                    .filter(|it| !it.is_empty())
+            })
+    }
+
+    /// The running process has given `range` this access.
+    pub(super) fn protect_views(&mut self, range: &Range<u64>, access: Access) {
+        let (id, access) =
+            (self.system.address_spaces.running.id, Access { lasting: true, ..access });
+        if self.system.additions.private_views.mark(id, range, |view| match view.stores {
+            Stores::Forbidden | Stores::Watched => Stores::under(access, &view.node),
+            other => other,
+        }) {
+            self.update_guards();
+        }
+    }
+
+    /// Says whether a fault at `address` was the first store to a page of a view.
+    pub(in crate::thread) fn allow_first_store(&mut self, address: u64) -> bool {
+        let (id, start) = (self.system.address_spaces.running.id, address & !(PAGE_BYTES - 1));
+        let page = start..start.saturating_add(PAGE_BYTES);
+        let view = self.system.additions.private_views.all.within(id, page).next();
+        view.filter(|it| it.stores == Stores::Watched)
+            .map(|it| self.note_store(&it.range))
+            .is_some()
+    }
+
+    /// Must follow any step in which the worker wrote the running process's memory.
+    #[inline]
+    pub(in crate::thread) fn note_writes_to_views(&mut self) {
+        if let Some(pages) = self.space.take_guarded_writes() {
+            pages.runs().iter().for_each(|run| self.note_store(run));
+        }
+    }
+
+    #[cold]
+    fn note_store(&mut self, pages: &Range<u64>) {
+        let (id, views) =
+            (self.system.address_spaces.running.id, &mut self.system.additions.private_views);
+        let if_watched =
+            |new| move |it: &FileCopy| if it.stores == Stores::Watched { new } else { it.stores };
+        let (watched, stored) =
+            (views.pages_with(id, Stores::Watched), views.pages_with(id, Stores::Made));
+        views.mark(id, pages, if_watched(Stores::Made));
+        views.mark_fresh(id, pages.clone());
+        if stored.runs().len() >= MOST_STORED_RUNS || stored.bytes() >= MOST_STORED_BYTES {
+            for run in watched.runs().iter().filter(|it| super::shared_mappings::overlap(it, pages))
+            {
+                views.mark(id, run, if_watched(Stores::Unknown));
+            }
+        }
+        self.update_guards();
     }
 
     pub(super) fn warn_of_stale_view(&mut self) {
@@ -69,7 +172,8 @@ impl Thread {
     pub(super) fn reset_views(&mut self, range: &Range<u64>) -> Outcome<()> {
         let id = self.system.address_spaces.running.id;
         let views = self.system.additions.private_views.all.within(id, range.clone());
-        let views = Vec::from_iter(views.filter(|it| it.was_writable));
+        let views =
+            Vec::from_iter(views.filter(|it| matches!(it.stores, Stores::Made | Stores::Unknown)));
         if views.iter().any(|it| self.as_remote(&it.node).is_some()) {
             return self.unsupported(
                 "`MADV_DONTNEED` on a writable mapping of a store's file",
@@ -107,7 +211,15 @@ impl Thread {
             let view = view.expect("only views are stale");
             let regions = Vec::from_iter(self.space.layout().own_regions(view.range.clone()));
             self.space.protect(view.range.clone(), Access::PLAIN)?;
+            self.space.set_guards(Default::default());
             let read = self.read_view(&view, fx);
+            for (part, access) in regions.iter().filter(|_| read.is_ok()) {
+                self.system
+                    .additions
+                    .private_views
+                    .mark(id, part, |it| Stores::under(*access, &it.node));
+            }
+            self.update_guards();
             regions.into_iter().try_for_each(|(part, access)| self.space.protect(part, access))?;
             read?;
             self.system.additions.private_views.mark_fresh(id, view.range);
@@ -131,4 +243,9 @@ impl Thread {
         self.space.bytes_mut(range.start + len, range.end - range.start - len)?.fill(0);
         if done == len { Ok(()) } else { super::fail(libc::ENOMEM) }
     }
+}
+
+/// A running program's data do not, since Linux would not let its file be cut.
+fn follows_length(view: &FileCopy) -> bool {
+    view.stores != Stores::Unknown || !matches!(view.node, Node::Written(_))
 }

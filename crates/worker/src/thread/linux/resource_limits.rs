@@ -1,4 +1,4 @@
-//! The limits that a process sets itself. Those on descriptors, files' sizes and memory bind, and the rest are only shown.
+//! The limits that a process sets itself. Those on descriptors, files' sizes, memory and [CPU time](super::cpu_limits) bind, and the rest are only shown.
 
 use super::{fail, files::MOST_DESCRIPTORS};
 use crate::thread::{Outcome, Thread};
@@ -36,8 +36,9 @@ impl Thread {
             } else if soft > most {
                 return self.unsupported("raising a limit", libc::EPERM);
             }
-            if resource == libc::RLIMIT_CPU && soft < limits[0] && self.behaves_as(Behaviour::V3) {
-                self.notice("cpu", || "a limit on CPU time does not bind; use --time".into());
+            if resource == libc::RLIMIT_CPU && soft != limits[0] && self.behaves_as(Behaviour::V3) {
+                self.system.additions.cpu_check = super::cpu_limits::CpuCheck::DueSince(0);
+                self.note_next_expiry();
             }
             self.system.processes.running.settings.limits.insert(resource, [soft, hard.min(most)]);
         }

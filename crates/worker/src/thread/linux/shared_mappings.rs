@@ -63,6 +63,7 @@ impl Thread {
         self.gather_file(file, part.end, fx)?;
         let address = self.map_shared(Some(file), part.clone(), may_write, fx)?;
         self.keep_room(file, 0);
+        self.guard_past_end(file, part.end);
         if let Some(address) = address.filter(|_| is_writable) {
             self.watch_for_stores(file, address..address + (part.end - part.start));
         }
@@ -70,10 +71,12 @@ impl Thread {
     }
 
     fn check_can_store(&mut self, file: u64, part: Range<u64>) -> Outcome<()> {
+        self.check_not_copied(file, part.clone())?;
         if self.system.additions.private_views.all.show(file, &part) {
             self.warn_of_stale_view();
         }
-        self.check_not_copied(file, part)
+        self.fill_holes(file, part);
+        Ok(())
     }
 
     /// Some of the mapping is being made writable.
@@ -205,6 +208,7 @@ impl Thread {
     ) -> Outcome<()> {
         for mapping in &gone {
             self.stop_watching_for_stores(mapping);
+            self.guard_past_end(mapping.file, 0);
             if self.system.additions.rooms.contains_key(&mapping.file) {
                 self.keep_room(mapping.file, 0);
             }
@@ -215,7 +219,7 @@ impl Thread {
     pub(super) fn list_shared_mappings(&mut self) {
         let shared = &self.system.address_spaces.running.shared;
         self.space.set_shared(shared.iter().map(|it| it.range.clone()).collect());
-        self.space.set_guards(self.guards().cloned().unwrap_or_default());
+        self.update_guards();
         let bytes = self.listed_bytes_with(0);
         let before = std::mem::replace(&mut self.system.additions.listed_bytes, bytes);
         self.space.add_overhead(bytes as i64 - before as i64);

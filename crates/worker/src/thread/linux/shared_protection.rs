@@ -2,11 +2,11 @@
 //!
 //! Two mappings of one page are at one address, which allows whatever either of them does.
 
-use super::signals::Disposition;
+use super::{file_copies::Stores, signals::Disposition};
 use crate::space::{Access, Guards};
 use crate::thread::{Outcome, Thread};
 use std::ops::Range;
-use tidewater_model::{Behaviour, PageSet};
+use tidewater_model::{Behaviour, PAGE_BYTES, PageSet};
 
 impl Thread {
     /// One of the running process's mappings gets this protection in `range`.
@@ -47,7 +47,54 @@ impl Thread {
         self.change_guards(|guards| guards.allow(&gone, Access::PLAIN.protection));
     }
 
-    pub(super) fn guards(&self) -> Option<&Guards> {
+    /// Must follow each change of the file's length, or of what is mapped of it. A mapping that was not
+    /// past the end before reaches at most to `mapped_end`.
+    pub(super) fn guard_past_end(&mut self, file: u64, mapped_end: u64) {
+        if self.system.additions.private_views.all.show(file, &(0..u64::MAX)) {
+            self.update_guards();
+        }
+        let (gone, all) = (Default::default(), &mut self.system.additions.past_ends);
+        let contents = self.state.process.tree.contents.get(&file).unwrap_or(&gone);
+        let end = contents.len.next_multiple_of(PAGE_BYTES);
+        let may_reach_past = all.remove(&file).is_some() || mapped_end > end;
+        if !may_reach_past || self.program.job.behaviour < Behaviour::V3 {
+            return;
+        }
+        let past = PageSet::from_iter(contents.pieces(end..u64::MAX).map(|(block, piece)| {
+            block.addresses().start + piece.start..block.addresses().start + piece.end
+        }));
+        let mappings = self.system.address_spaces.all().flat_map(|it| &it.shared);
+        let past = past.intersection(
+            &mappings.filter(|it| it.file == file).map(|it| it.range.clone()).collect(),
+        );
+        all.extend((!past.is_empty()).then_some((file, past)));
+        self.update_guards();
+    }
+
+    fn past_ends(&self) -> impl Iterator<Item = Range<u64>> {
+        self.system
+            .additions
+            .past_ends
+            .values()
+            .flat_map(PageSet::runs)
+            .cloned()
+            .chain(self.views_past_ends())
+    }
+
+    pub(in crate::thread) fn is_past_a_files_end(&self, address: u64) -> bool {
+        self.past_ends().any(|it| it.contains(&address))
+    }
+
+    /// Must follow each change in what the running process's guards are made from.
+    pub(super) fn update_guards(&mut self) {
+        let (id, additions) = (self.system.address_spaces.running.id, &self.system.additions);
+        let mut guards = self.guards().cloned().unwrap_or_default();
+        guards.forbid(&self.past_ends().collect());
+        guards.forbid_stores(&additions.private_views.pages_with(id, Stores::Watched));
+        self.space.set_guards(guards);
+    }
+
+    fn guards(&self) -> Option<&Guards> {
         self.system.additions.guards.get(&self.system.address_spaces.running.id)
     }
 
@@ -57,8 +104,8 @@ impl Thread {
                 (self.system.address_spaces.running.id, &mut self.system.additions.guards);
             let mut guards = all.remove(&id).unwrap_or_default();
             change(&mut guards);
-            self.space.set_guards(guards.clone());
             all.extend((!guards.is_empty()).then_some((id, guards)));
+            self.update_guards();
         }
     }
 

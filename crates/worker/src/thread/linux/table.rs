@@ -126,8 +126,8 @@ table! {
         V1 fstat => t.fstat(a, b, fx);
         V1 newfstatat => t.stat((a, b), c, d as i32, fx);
         V1 statx => t.statx((a, b), c as i32, d as u32, e, fx);
-        V1 statfs => t.access((HERE, a), libc::F_OK, 0).and_then(|_| t.statfs(b));
-        V1 fstatfs => t.open_file(a).map(drop).and_then(|()| t.statfs(b));
+        V1 statfs => t.lookup((HERE, a), 0).and_then(|node| t.statfs(&node, b));
+        V1 fstatfs => t.open_file(a).map(|it| it.node.clone()).and_then(|node| t.statfs(&node, b));
         V1 access => t.access((HERE, a), b as i32, 0);
         V1 faccessat => t.access((a, b), c as i32, 0);
         V1 faccessat2 => t.access((a, b), c as i32, d as i32);

@@ -72,6 +72,7 @@ pub(super) fn timeval(ns: u64) -> [u64; 2] {
 
 impl Thread {
     pub(super) fn expire_timers(&mut self, now_ns: u64) {
+        self.system.additions.cpu_check.advance(now_ns);
         let timers = self.system.timers.0.iter_mut();
         let due = timers.filter_map(|(key, timer)| Some((*key, timer.advance(now_ns)?, *timer)));
         for (key, count, timer) in Vec::from_iter(due) {
@@ -128,8 +129,14 @@ impl Thread {
 
     pub(super) fn note_next_expiry(&mut self) {
         let grace_ns = self.system.additions.failure.as_ref().and_then(|it| it.until_ns);
-        self.state.process.fibres.expiry_ns =
-            self.system.timers.next_expiry_ns().into_iter().chain(grace_ns).min();
+        self.state.process.fibres.expiry_ns = self
+            .system
+            .timers
+            .next_expiry_ns()
+            .into_iter()
+            .chain(grace_ns)
+            .chain(self.system.additions.cpu_check.at_ns())
+            .min();
     }
 
     /// Deletes the running process's. Its alarm outlives `execve`.

@@ -249,13 +249,14 @@ impl Thread {
             _ => limit(buffers, self.room_in_file(start)?),
         };
         let end = start.saturating_add(total(&buffers));
-        self.check_not_copied(file, start..end)?;
         let more_bytes = self.check_storage(file, start..end, fx)?;
+        self.fill_holes(file, start..end);
         if end > start && end <= LARGEST_FILE_BYTES && self.is_large(file, end) {
             self.begin_chunks(file, fx)?;
             let done = self.transfer(file, start, buffers, true, fx).map_err(as_no_space)?;
             self.use_storage(more_bytes);
             self.outdate_views(file, start..end);
+            self.guard_past_end(file, 0);
             self.note_modified(Node::Written(file));
             return Ok(done);
         }
@@ -283,12 +284,12 @@ impl Thread {
     pub(super) fn set_len(&mut self, file: u64, len: u64, fx: &mut Effects) -> Outcome {
         let old_len = self.contents(file).len;
         if self.check_unsigned(len)? < old_len {
-            self.check_not_copied(file, len..old_len)?;
-            self.outdate_views(file, len..old_len);
+            self.cut_views(file, len..old_len);
         } else if len > old_len {
             self.room_in_file(len - 1)?;
         }
         self.resize(file, len, fx)?;
+        self.make_hole(file, old_len..len.next_multiple_of(PAGE_BYTES));
         self.note_modified(Node::Written(file));
         Ok(0)
     }
@@ -319,11 +320,13 @@ impl Thread {
             _ if len == 0 => fail(libc::EINVAL),
             _ if end > LARGEST_FILE_BYTES => fail(libc::EFBIG),
             _ if open.flags & libc::O_ACCMODE == libc::O_RDONLY => fail(libc::EBADF),
-            (Node::Written(_), 0) => self.extend_file(descriptor, end, fx),
+            (Node::Written(file), 0) => {
+                self.extend_file(descriptor, end, fx).inspect(|_| self.fill_holes(file, start..end))
+            }
             (Node::Written(_), libc::FALLOC_FL_KEEP_SIZE) => Ok(0),
             (Node::Written(file), PUNCH_HOLE) => {
-                self.check_not_copied(file, start..end)?;
                 self.fill_with_zeros(file, start..end, fx)?;
+                self.make_hole(file, start..end);
                 if self.behaves_as(Behaviour::V3) {
                     self.outdate_views(file, start..end);
                 }
@@ -362,6 +365,7 @@ impl Thread {
             self.fill_with_zeros(file, len..old_len.next_multiple_of(PAGE_BYTES), fx)?;
         }
         self.contents(file).len = len;
+        self.guard_past_end(file, old_len);
         self.io.note_changed_file();
         Ok(())
     }

@@ -229,6 +229,23 @@ impl Tree {
             .collect()
     }
 
+    /// Two, and one for each folder in it. Where they would take long to count it is 1, which on Linux too means "unknown".
+    pub fn links_of_folder(&self, folder: &str, inputs: &Inputs) -> u32 {
+        const MOST_PATHS: usize = 64;
+        let prefix = format!("{}/", folder.trim_end_matches('/'));
+        let shipped = inputs.image.iter().flat_map(|image| image.names_in(folder));
+        if self.below(&prefix, inputs, true).chain(shipped).nth(MOST_PATHS).is_some()
+            || prefix == "/"
+        {
+            return 1;
+        }
+        let nodes = self
+            .list(folder, inputs)
+            .into_iter()
+            .map(|it| self.find(&format!("{prefix}{it}"), inputs));
+        2 + nodes.filter(|it| matches!(it, Some(Node::Folder(_)))).count() as u32
+    }
+
     /// Such a name is not listed. If it is a file's, it is free for whatever the thread makes.
     pub fn is_only_a_second_name(&self, path: &str, inputs: &Inputs) -> bool {
         inputs.tree.is_only_a_second_name(path)

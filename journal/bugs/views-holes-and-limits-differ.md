@@ -1,0 +1,17 @@
+# Views, holes, link counts, `statfs` and limits on CPU time differed from Linux's
+
+**How it showed.** A writable private mapping missed later writes to its file. A write under a fixed or executable shared mapping failed. A mapping past its file's end showed zeros, and took stores that were lost.
+Sparse files showed no holes, every folder had one link, a pipe was on a tmpfs, and `ulimit -t` never ended a loop.
+
+**Found by.** Independent testers of programs, and the Linux Test Project.
+
+**Cause.** Each was left out of the worker's small Linux. Nothing told which pages of a private view had been stored to.
+
+**Fix.** The first store to each page of such a view faults and is noted, and the other pages are read again after a write. So are fixed and executable views. Comparing pages with the file was not built, since a store of the same byte also ends the sharing.
+Pages past a file's end are guarded, and their fault is a SIGBUS. Holes are listed for each file. A limit on CPU time is a timer for the earliest moment at which it could be reached.
+
+**Test.** `tests/cases/programs/views-holes-and-limits-match-linux.py`.
+
+**Cost.** The record grew. A first store to a page of a private view of a written file takes a fault, for the first 16 MiB. A process that computes up to its limit on CPU time takes a few checkpoints. None of that was timed.
+
+**What is left.** `last-corners-differ-from-linux.py`. Two views of one page with their own addresses would need shared memory behind files, which neither the sandbox nor the tracking of writes allows. That was not tried, nor were `mincore` and system time.

@@ -1,0 +1,5 @@
+#!/usr/bin/env python3
+"""Private, fixed and overlong mappings, holes, folders' links, `statfs` and a limit on CPU time must answer as they do natively."""
+from linux_corners import compare
+
+compare("writable-private-view", "fixed-view", "past-the-end", "private-view-past-the-end", "holes", "links", "statfs", "cpu-limit")
