@@ -182,6 +182,8 @@ static void fuzz(void) {
         if (call == SYS_creat) call = SYS_open, args[1] = O_CREAT | O_WRONLY | O_TRUNC;
         if (call == SYS_open || call == SYS_openat) args[1 + (call == SYS_openat)] |= O_NONBLOCK;
         if (call == SYS_flock) args[1] |= LOCK_NB;
+        /* A limit on CPU time would rightly kill it. */
+        if ((call == SYS_setrlimit || call == SYS_prlimit64) && !(int)args[call == SYS_prlimit64]) continue;
         fcntl(args[0], F_SETFL, fcntl(args[0], F_GETFL) | O_NONBLOCK);
         /* A child's end may send any signal. */
         syscall(SYS_rt_sigprocmask, SIG_BLOCK, &(uint64_t){-1}, NULL, 8);
