@@ -42,6 +42,8 @@ async fn bad_pointers_get_efault() {
 #[tokio::test]
 async fn no_system_call_can_crash_a_worker() {
     let mut plan = Plan::new(c("edges"), &["fuzz", "30000"]).ranks(16);
+    // Its arguments include addresses, which follow from this.
+    plan.job.seed = [0; 32];
     plan.job.spec.memory_cap_bytes = Some(64 << 20);
     plan.start().succeed().await;
 }
