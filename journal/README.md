@@ -179,6 +179,10 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [An ended job's unfinished lines were joined](bugs/unfinished-lines-are-joined.md)
 - [A hung disk cost its node the lease](bugs/hung-disk-costs-its-node-the-lease.md)
 - [Second copies filled one disk while the others had room](bugs/sleepers-copies-fill-one-disk.md)
+- [A rack that had just restarted got no copies](bugs/restarted-rack-gets-no-copies.md)
+- [The first cancel of a failing job lost its files](bugs/first-cancel-of-a-failing-job-loses-files.md)
+- [After a restore, the scrub of volumes stopped for good](bugs/restore-stops-the-scrub.md)
+- [Nodes that were stopped in turn, or with no leader, saved nothing](bugs/nodes-stopped-in-turn-save-nothing.md)
 - [A file that was written until `EDQUOT` was lost](bugs/file-written-until-the-limit-is-lost.md)
 - [A head that was replaced at a new address left a dead voter](bugs/replaced-head-leaves-a-dead-voter.md)
 - [A job whose large file was lost still showed as a success](bugs/job-with-a-lost-file-shows-success.md)

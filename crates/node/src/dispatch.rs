@@ -168,6 +168,9 @@ fn on_request(node: &Arc<Node>, sender: Arc<str>, request: Request, responder: R
                 responder.reply(&Reply::Chunk(chunk.map(|it| it.into_bytes())))
             }
         })),
+        Request::SaveAll { most_age } => {
+            post(node, move |session| responder.reply(&Reply::Unsaved(session.save_all(most_age))))
+        }
         Request::Ping => responder.reply(&Reply::Pong),
         Request::Seal(keys, seen) => drop(spawn_blocking(move || {
             responder.reply(&holder::seal(&holder, Some(&sender), keys, seen))

@@ -3,29 +3,8 @@
 checkpoint its threads before it exits, so that they repeat none of the work from before the signal. A job that recovers as a whole needs the controller for that."""
 import time
 
-from rig import SCRATCH, Cluster, build, cannot_tell, until, verdict
-
-# A secret comes in no log. So it is on a disk only if a checkpoint was taken after it had been worked out.
-(SCRATCH / "secret.c").write_text(r"""
-#include <stdio.h>
-#include <stdlib.h>
-#include <unistd.h>
-char secret[64];
-int main(int argc, char **argv) {
-    puts("ready"), fflush(stdout);
-    sleep(3);
-    sprintf(secret, "secret-of-%s-%s", argv[1], getenv("TIDEWATER_RANK"));
-    sleep(600);
-    return !secret[0];
-}""")
-program = build(SCRATCH / "secret.c")
-RANKS = 6
-
-
-def count_copies(cluster, ways):
-    disks = [b"".join(it.read_bytes() for it in (cluster.folder / node / "chains").rglob("*") if it.is_file()) for node in cluster.nodes]
-    return [sum(f"secret-of-{way}-{rank}".encode() in disk for disk in disks) for way in ways for rank in range(RANKS)]
-
+from last_states import RANKS, count_copies, program
+from rig import Cluster, cannot_tell, until, verdict
 
 for ways, has_controller in (["thread", "job"], True), (["thread"], False):
     with Cluster(nodes=3) as cluster:

@@ -55,8 +55,8 @@ impl Stops {
 }
 
 impl State {
-    /// With `force`, the job ends at once, without what its threads still hold. A job that is
-    /// ending already is hurried only by a request with a new key, since any other may be a repeat.
+    /// With `force`, the job ends at once, without what its threads still hold. Only a second
+    /// cancel hurries a job, and it needs a new key, since any other request may be a repeat.
     pub fn cancel(&mut self, target: JobRef, force: bool, key: Option<u64>) {
         let Some(job) = self.runner(target) else {
             return target
@@ -68,12 +68,17 @@ impl State {
         let Some(history) = history else { return };
         if force {
             self.step_ending(job, &Event::Discard(Outcome::Cancelled));
-        } else if history.stopping.is_none() {
+        } else if !self.has_been_cancelled(job) {
             self.change_history(job, |history| history.cancel_key = key);
             self.step_ending(job, &Event::Stop(Outcome::Cancelled));
         } else if key.is_some() && key != history.cancel_key {
             self.step_ending(job, &Event::Hurry);
         }
+    }
+
+    fn has_been_cancelled(&self, job: JobId) -> bool {
+        let history = &self.jobs[&job].history;
+        history.stopping == Some(Outcome::Cancelled) || history.cancel_key.is_some()
     }
 
     /// Nodes repeat this for as long as a thread waits for the store.
@@ -107,6 +112,7 @@ impl State {
         let tally = self.directory.tally(job).unwrap_or_default();
         let cause = self.store_trouble(job).or(cause);
         let aside = cause.as_ref().map_or(String::new(), |cause| format!(" ({cause})"));
+        let twice = if self.has_been_cancelled(job) { "" } else { ", given twice," };
         match self.ending(job).phase() {
             Phase::Running | Phase::Ended => cause,
             Phase::Finishing => Some(format!(
@@ -116,8 +122,8 @@ impl State {
             )),
             Phase::CatchingUp => Some(format!(
                 "it is ending, and {} threads have yet to bring their files up to date and save \
-                 them{aside}; `tidewater cancel` takes the files as they are, and with `--force` \
-                 gives them up",
+                 them{aside}; `tidewater cancel`{twice} takes the files as they are, and with \
+                 `--force` gives them up",
                 tally.catching_up
             )),
             Phase::Delivering => Some(format!(

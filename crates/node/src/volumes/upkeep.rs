@@ -150,11 +150,11 @@ async fn scrub(node: &Arc<Node>) -> Option<()> {
     let next = names.partition_point(|name| *name < from);
     names.rotate_left(next);
     for (name, fate) in ask_fates(node, names.chunks(NAMES_AT_ONCE).next()?).await? {
-        let Fate::Keep { chunks, .. } = fate else { continue };
         if chunks_read >= SCRUBBED_CHUNKS {
             break;
         }
         *node.volume_upkeep.scrub_from.lock() = VolumeName { secret: u64::MAX, ..name };
+        let Fate::Keep { chunks, .. } = fate else { continue };
         chunks_read += chunks.numbers().count();
         let node = node.clone();
         let read_back = move || {

@@ -63,6 +63,8 @@ pub enum Request {
     RepairVolume(VolumeRepair),
     /// From a controller: say which of these chunks do not read back, and fetch none.
     VerifyVolume(VolumeRepair),
+    /// From a stopping node, to the last that stays: give each thread a checkpoint no older than this.
+    SaveAll { most_age: Duration },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -118,6 +120,15 @@ pub enum Reply {
     /// `None` if this disk has lost it.
     Chunk(Option<bytes::Bytes>),
     VolumeRepaired(Repaired),
+    Unsaved(Unsaved),
+}
+
+/// How far a node is with checkpointing all its threads.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Unsaved {
+    /// Some thread that could have so new a checkpoint lacks one.
+    pub is_any: bool,
+    pub is_writing: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

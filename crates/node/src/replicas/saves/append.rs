@@ -135,7 +135,7 @@ impl Session {
                 self.thread(key).copy.keeper.stop_logging();
             }
             if matches!(answer, None | Some(Err(Refusal::Disk(_) | Refusal::Full))) {
-                self.shun(holder.node);
+                self.shun(holder);
             }
         }
         let keeper = &mut self.thread(key).copy.keeper;

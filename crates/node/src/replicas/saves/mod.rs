@@ -56,7 +56,8 @@ pub struct State {
     lines: [Line; 2],
     appends: append::Queues,
     gathering: gathering::Gathering,
-    shunned: BTreeMap<NodeId, Instant>,
+    /// A node that has restarted is another holder, and is not shunned for its crash.
+    shunned: BTreeMap<Holder, Instant>,
     pub crowded_disks: Vec<NodeId>,
     rest: Rest,
 }
@@ -289,8 +290,8 @@ impl Session {
         self.stir(key);
     }
 
-    fn shun(&mut self, node: NodeId) {
-        self.saves.shunned.insert(node, Instant::now() + SHUNNED_FOR);
+    fn shun(&mut self, holder: Holder) {
+        self.saves.shunned.insert(holder, Instant::now() + SHUNNED_FOR);
     }
 
     /// Each holder with its address, or `None` if it is this node.
@@ -362,6 +363,7 @@ impl Session {
         let errands = Vec::from_iter(batch.iter().map(|(errand, _)| errand.clone()));
         let (here, writer) = (self.seat.node, node.clone());
         let is_holder = holders.iter().any(|(holder, _)| holder.node == here);
+        let written_to = Vec::from_iter(holders.iter().map(|(holder, _)| *holder));
         let streams = abort::Streams::default();
         let watch = tokio::spawn(streams.clone().abort_when_down(handle.clone()));
         let writing = self.node.pool.run(flow, async move || {
@@ -379,7 +381,10 @@ impl Session {
                 session.counters.bytes_replicated += outcome.sent_bytes;
                 session.count_work(job, Work::Checkpoint, 0);
                 session.saves.rest.note(Instant::now(), !outcome.at_fault.is_empty());
-                outcome.at_fault.into_iter().for_each(|node| session.shun(node));
+                written_to
+                    .into_iter()
+                    .filter(|it| outcome.at_fault.contains(&it.node))
+                    .for_each(|it| session.shun(it));
             });
             for (errand, fate) in errands.iter().zip(outcome.fates) {
                 let full = outcome.full.iter().filter(|(key, _)| *key == errand.key);

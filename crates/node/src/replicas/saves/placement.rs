@@ -5,6 +5,7 @@ use crate::session::Session;
 use std::time::Instant;
 use tidewater_model::{NodeId, ThreadKey};
 use tidewater_protocol::entry::Holder;
+use tidewater_protocol::holders::as_holder;
 
 impl Session {
     /// Where the thread's chain should be. If nowhere will do, the thread is tried again later.
@@ -31,7 +32,9 @@ impl Session {
             self.roster.choose(key, self.seat.node, current, billet, retreat, usable)
         };
         let too_full = &self.threads[&key].copy.saving.too_full;
-        let is_well = |node| !self.saves.shunned.contains_key(&node);
+        let is_well = |node| {
+            self.roster.get(node).is_none_or(|it| !self.saves.shunned.contains_key(&as_holder(it)))
+        };
         choose(&|node| is_well(node) && !too_full.contains(&node))
             .or_else(|| choose(&is_well))
             .or_else(|| choose(&|_| true))
