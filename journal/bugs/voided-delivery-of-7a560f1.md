@@ -12,4 +12,4 @@
 
 **Cost.** A part of one file is sent twice.
 
-**What is left.** If a file had left before the checkpoint, its name is not in it, so the delivery cannot begin again. `fetch` then fails and says so (`upgrade/voided-delivery-has-lost-a-name.py`).
+A delivery that [has lost a name](voided-delivery-has-lost-a-name.md) was dealt with later.

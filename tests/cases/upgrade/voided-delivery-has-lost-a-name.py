@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """A delivery that 7a560f1 began has been voided. One file had left by its checkpoint, which so lacks that file's name.
-Both files should be delivered after the upgrade. `fetch` says that they are lost."""
-# Expected to fail.
+Both files should be delivered after the upgrade."""
 from old_delivery import check_old_delivery
 
 check_old_delivery("first")

@@ -5,6 +5,8 @@
 With CONTROL=1 the new release runs both arrays, with the same restart.
 """
 
+import os
+
 import rig
 from operator_rig import CONTROL, stop, wait_until_up
 from rig import SCRATCH, Cluster, cannot_tell, skip, verdict
@@ -13,12 +15,13 @@ from upgrade.past_releases import SECOND
 new = rig.BIN
 if not CONTROL:
     rig.BIN = SECOND.binary if SECOND.prepare() else skip(SECOND.no_history)
-store = SCRATCH / "store"
+store, arrays = SCRATCH / "store", []
 store.mkdir()
 with Cluster(nodes=2) as cluster:
     def run(indices, status):
         script = f"echo $TIDEWATER_INDEX > result; exit {status}"
-        return cluster.call("wait", cluster.detach("--array", indices, "--output", f"file://{store}/out", "sh", "--", "-c", script))[0]
+        arrays.append(cluster.detach("--array", indices, "--output", f"file://{store}/out", "sh", "--", "-c", script))
+        return cluster.call("wait", arrays[-1])[0]
 
     cluster.call("tenant", "set", "default", "--stores", f"file://{store}")
     if run("0-1", "$TIDEWATER_INDEX") != 1 or not (store / "out/result").exists():
@@ -29,6 +32,8 @@ with Cluster(nodes=2) as cluster:
         words[0] = new
     cluster.start(*cluster.commands)
     wait_until_up(cluster, *cluster.nodes)
+    if os.environ.get("REMOVE_FIRST"):
+        cluster.call("rm", arrays[0])[0] == 0 or cannot_tell("the first array was not removed")
     run("1", 0) == 0 or cannot_tell("the second array failed")
     files = {path.name: path.read_text() for path in (store / "out").glob("result*")}
     verdict(sorted(files.values()) == ["0\n", "1\n"], f"the folder holds {files}")

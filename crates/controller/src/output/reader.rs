@@ -34,6 +34,16 @@ pub struct Files {
     /// Those of its files and folders that are not the usual ones.
     modes: BTreeMap<Author, BTreeMap<String, u16>>,
     others: BTreeMap<Author, BTreeMap<String, Other>>,
+    /// Where each stopped thread's latest delivery began.
+    deliveries: BTreeMap<Author, u64>,
+    /// What the earlier ones had, for [`Stream::Kept`].
+    voided: BTreeMap<(Author, u64), Delivery>,
+}
+
+#[derive(Default)]
+struct Delivery {
+    files: Vec<((Author, String), File)>,
+    modes: BTreeMap<String, u16>,
 }
 
 /// What a thread may leave beside files.
@@ -262,9 +272,18 @@ impl Files {
                     }
                 } else if chunk.stream == Stream::Restart {
                     self.others.remove(&author);
-                    self.modes.remove(&author);
+                    let modes = self.modes.remove(&author).unwrap_or_default();
                     let void = Vec::from_iter(self.written_by(author).map(|(key, _)| key.clone()));
-                    void.iter().for_each(|key| _ = self.files.remove(key));
+                    let files =
+                        void.iter().filter_map(|key| self.files.remove_entry(key)).collect();
+                    if let Some(earlier) = self.deliveries.insert(author, chunk.offset) {
+                        self.memory_bytes += size_of::<((Author, u64), Delivery)>();
+                        self.voided.insert((author, earlier), Delivery { files, modes });
+                    }
+                } else if let Stream::Kept(before, delivery) = chunk.stream {
+                    let kept = self.voided.entry((author, delivery)).or_default();
+                    self.files.extend(kept.files.iter().filter(|it| it.0.1 < before).cloned());
+                    self.modes.insert(author, kept.modes.clone());
                 }
             }
             self.listed_to = reader.offset;

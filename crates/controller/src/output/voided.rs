@@ -21,6 +21,7 @@ impl Voided {
             | Stream::Modified(..)
             | Stream::EmptyFolder(_)
             | Stream::Link(_)
+            | Stream::Kept(..)
             | Stream::Spans(_)
             | Stream::Length(..) => *self.standing_bytes.entry(thread).or_default() += bytes,
             Stream::Restart => self.bytes += self.standing_bytes.remove(&thread).unwrap_or(0),

@@ -116,7 +116,10 @@ impl Writer {
                     // The job would not wait for a second delivery, so the first must stand.
                     let voids_delivery =
                         record.chunk.stream == Stream::Restart && state.has_delivered_files(key);
-                    state.is_current(sender, key, epoch) && !voids_delivery
+                    // It makes a listing copy what it has, so no other job may send it.
+                    let is_forbidden = matches!(record.chunk.stream, Stream::Kept(..))
+                        && !state.is_of_first_release(key.job);
+                    state.is_current(sender, key, epoch) && !voids_delivery && !is_forbidden
                 };
             writers
                 .iter()

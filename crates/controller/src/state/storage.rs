@@ -12,7 +12,7 @@ use crate::store::{Item, Segment};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use tidewater_model::units::Size;
-use tidewater_model::{Digest, JobId, JobRef, TenantId};
+use tidewater_model::{Behaviour, Digest, JobId, JobRef, TenantId};
 use tidewater_protocol::directory::Outcome;
 use tidewater_protocol::ending::Event;
 
@@ -96,6 +96,10 @@ impl State {
             let inputs = job.spec.inputs.iter().map(|input| input.digest);
             inputs.chain([job.spec.program]).map(|digest| (digest, job.tenant))
         })
+    }
+
+    pub fn is_of_first_release(&self, job: JobId) -> bool {
+        self.jobs.get(&job).is_some_and(|it| it.submission.job.behaviour == Behaviour::V1)
     }
 
     pub fn note_voided_output(&mut self, job: JobId, bytes: u64) {

@@ -62,11 +62,8 @@ async fn drain(node: &Node, answered_at: &Mutex<Instant>) -> &'static str {
         match reply.inspect(|_| *answered_at.lock() = Instant::now()) {
             // A thread that has left may still be owed pages.
             Some(Reply::Drain(DrainProgress::Done)) if node.lanes.outgoing() == 0 => {
-                if survivors_save
-                    .get_or_insert_with(LastSave::begin)
-                    .is_over_on_last_machine(node)
-                    .await
-                {
+                let save = survivors_save.get_or_insert_with(LastSave::begin);
+                if save.is_over_on_last_machine(node).await {
                     return "it is drained";
                 }
             }

@@ -98,6 +98,12 @@ impl Output {
             .contains(&self.written)
     }
 
+    /// Where this delivery began, if all of it is stored up to the file of this name.
+    pub fn delivery_stored_up_to(&self, name: &str) -> Option<u64> {
+        let is_its = |stream: &Stream| matches!(stream, Stream::File(it) | Stream::Mode(it, _) if it == name);
+        self.stretches.iter().all(|it| is_its(&it.1)).then(|| Mark::start_of_delivery(self.written))
+    }
+
     pub fn hash(&self) -> u32 {
         self.hash
     }

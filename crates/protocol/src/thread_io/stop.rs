@@ -93,9 +93,21 @@ impl ThreadIo {
         if !self.output.is_stored() {
             return Poll::Pending;
         }
+        self.restart_files(fx);
+        Poll::Ready(())
+    }
+
+    /// Begins a delivery anew from the file of this name, if those before it are stored. Says whether it has.
+    pub fn restart_files_from(&mut self, name: String, fx: &Effects) -> bool {
+        let Some(delivery) = self.output.delivery_stored_up_to(&name) else { return false };
+        self.restart_files(fx);
+        self.output.write(&Stream::Kept(name, delivery), &[0], 0, fx.now);
+        true
+    }
+
+    fn restart_files(&mut self, fx: &Effects) {
         self.output = Output::starting_at(Mark::restart(self.identity.epoch));
         self.output.write(&Stream::Restart, &[0], 0, fx.now);
-        Poll::Ready(())
     }
 
     /// The thread will write no more. The node hears `Stopped` once all of it is stored.

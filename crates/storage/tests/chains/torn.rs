@@ -47,3 +47,19 @@ fn a_torn_4_kib_sector_costs_only_the_write_that_was_under_way() {
         chains = Chains::open(&dir).unwrap();
     }
 }
+
+#[test]
+#[ignore = "expected to fail"]
+fn known_issue_a_torn_16_kib_sector_takes_confirmed_writes_too() {
+    let dir = tempdir().unwrap();
+    let (journal, chains) = (dir.path().join("journal"), Chains::open(&dir).unwrap());
+    Memory::of(6).save(&chains, KEY).unwrap();
+    let (disk_id, mut left) = (chains.disk_id(), fs::read(&journal).unwrap());
+    append(&chains, KEY, log(0, &[7; 20])).unwrap();
+    drop(chains);
+    let sector =
+        fs::read(&journal).unwrap().windows(20).position(|it| it == [7; 20]).unwrap() / (4 * PAGE);
+    left[4 * PAGE * sector..][..4 * PAGE].fill(0xa5);
+    fs::write(&journal, left).unwrap();
+    assert_eq!(Chains::open(&dir).unwrap().disk_id(), disk_id, "the store was given up");
+}

@@ -284,7 +284,7 @@ impl Seat {
                 let landed = landed.and_then(|mut thread| {
                     thread.io.unpack(&luggage).map_err(io::Error::other)?;
                     thread.io.land(epoch, replay, fx);
-                    thread.rewind_old_delivery();
+                    thread.rewind_old_delivery(fx);
                     // Its pages can be loaded while those ahead of it run.
                     if is_planned && !missing.is_empty() && thread.is_computing() {
                         self.turn = Turn::of_newcomer();

@@ -5,9 +5,10 @@
 
 use super::Modes;
 use super::names::Names;
-use super::tree::Node;
+use super::tree::{Node, delivered_name};
 use crate::thread::{Next, Thread};
 use std::mem::swap;
+use tidewater_protocol::thread_io::Effects;
 
 /// What a delivery uses up.
 pub(in crate::thread) struct Undelivered {
@@ -31,8 +32,9 @@ impl Thread {
         self.state.next = Next::Deliver;
     }
 
-    /// 7a560f1 captured threads in mid-delivery. Such a one begins again too, unless a file has left and lost its name.
-    pub fn rewind_old_delivery(&mut self) {
+    /// 7a560f1 captured threads in mid-delivery. Such a one begins again too, but without the files
+    /// that have left, whose names it has lost. The controllers keep those from its earlier delivery.
+    pub fn rewind_old_delivery(&mut self, fx: &Effects) {
         if !matches!(self.state.next, Next::Deliver) {
             return;
         }
@@ -40,6 +42,11 @@ impl Thread {
         let names = tree.made.values().filter(|node| matches!(node, Node::Written(_))).count();
         if names == tree.contents.values().filter(|it| it.named).count() {
             (tree.handed_over_bytes, self.state.next) = (0, Next::Stop);
+        } else if let Some(path) = tree.made.first_key_value().map(|it| it.0)
+            && let Some(name) = delivered_name(path, &self.program.files.inputs)
+            && self.io.restart_files_from(name, fx)
+        {
+            (tree.handed_over_bytes, self.modes.is_handed_over) = (0, false);
         }
     }
 
