@@ -34,7 +34,7 @@ fn replayed_output_is_stored_once_whatever_its_boundaries_and_across_a_restart()
     assert_eq!(rig.print(rank(job, 0), 0, "one"), 13);
     assert_eq!(rig.print(rank(job, 0), 8, "three four"), 18);
     assert_eq!(rig.print(rank(job, 1), 0, "!"), 1);
-    assert_eq!(rig.stdout(job), "one two three four!");
+    assert_eq!(rig.stdout(job), "one two three four\n!");
     let rest = rig.client.log(job, page.next_offset, Duration::ZERO).unwrap();
     assert_eq!(rest.records[0].bytes, b" four");
     assert!(rig.client.log(job, 1, Duration::ZERO).is_err());
