@@ -340,7 +340,7 @@ impl Rig {
                     | Stream::EmptyFolder(_)
                     | Stream::Link(_) => {}
                     Stream::Spans(_) | Stream::Length(..) => panic!("no file is large here"),
-                    Stream::Restart => panic!("no thread is stopped here"),
+                    Stream::Restart | Stream::Kept(..) => panic!("no thread is stopped here"),
                 }
                 vec![Command::Stored(Mark::default().after(&seen.output))]
             }
