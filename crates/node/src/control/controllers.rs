@@ -3,6 +3,7 @@
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::{Mutex, MutexGuard};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 use tidewater_protocol::lineage::{Affiliation, Position};
 use tidewater_protocol::wire::cell::Question;
@@ -31,13 +32,25 @@ pub struct Controllers {
     shunned: Mutex<Option<(String, Instant)>>,
     /// When a call first failed, if none has been answered since.
     silent_since: Mutex<Option<Instant>>,
+    /// The time over which direct calls have found no leader, if none has found one since.
+    leaderless: Mutex<Option<Range<Instant>>>,
 }
 
 impl Controllers {
     pub fn new(endpoint: Endpoint, addresses: Vec<String>, affiliation: Affiliation) -> Self {
-        let (warned_at, leader, steward, shunned, silent_since) = Default::default();
+        let (warned_at, leader, steward, shunned, silent_since, leaderless) = Default::default();
         let affiliation = Mutex::new(affiliation);
-        Self { endpoint, addresses, affiliation, warned_at, leader, steward, shunned, silent_since }
+        Self {
+            endpoint,
+            addresses,
+            affiliation,
+            warned_at,
+            leader,
+            steward,
+            shunned,
+            silent_since,
+            leaderless,
+        }
     }
 
     /// For how long every call to a controller has failed.
@@ -61,6 +74,12 @@ impl Controllers {
 
     /// A renewal comes as [`Reply::Renewed`], whoever gave it.
     pub async fn heartbeat(&self, heartbeat: Heartbeat, lease: Duration) -> Option<Reply> {
+        // Some calls go only to the leader, so a steward must not keep up a node that cannot make them.
+        if self.leaderless.lock().as_ref().is_some_and(|it| it.end - it.start > lease)
+            && self.steward.borrow().is_some()
+        {
+            self.doubt_all(lease);
+        }
         let Some(steward) = self.steward.borrow().clone() else {
             return match self.ask(&Request::Heartbeat(heartbeat), lease).await? {
                 Reply::Heartbeat(advice) => Some(Reply::Renewed { lease, advice: Some(advice) }),
@@ -132,7 +151,7 @@ impl Controllers {
                     (address, self.endpoint.call(address, request, timeout).await)
                 })
                 .collect();
-        let mut stranger = None;
+        let (mut stranger, began) = (None, Instant::now());
         while let Some((address, reply)) = calls.next().await {
             self.note_call(reply.is_ok());
             match reply {
@@ -145,12 +164,14 @@ impl Controllers {
                 Ok(Reply::NotLeader) => {}
                 Ok(Reply::Busy(why)) => {
                     tracing::debug!("controller {address} is busy: {why}");
+                    *self.leaderless.lock() = None;
                     return None;
                 }
                 Ok(reply) => {
                     // Any controller may answer for a blob.
                     if !matches!(reply, Reply::Blob { .. }) {
                         *self.leader.lock() = Some(address.clone());
+                        *self.leaderless.lock() = None;
                     }
                     return Some(reply);
                 }
@@ -158,6 +179,7 @@ impl Controllers {
             }
         }
         self.leader.lock().take_if(|leader| known.as_ref() == Some(leader));
+        self.leaderless.lock().get_or_insert(began..began).end = Instant::now();
         stranger
     }
 
