@@ -1,8 +1,11 @@
-//! The leader's background work, which is planning and trying again to place jobs: when it may be
-//! done, and which job is next.
+//! The leader's work that grows with the cluster, which is planning, placing new jobs at once, and
+//! placing those that wait: when it may be done, and which job is next.
 //!
-//! Invariant: however slow a plan is and however many jobs wait, each of the two takes no more than a
-//! quarter of the time. So neither starves the other, and heartbeats and requests always have the rest.
+//! Invariant: however slow a plan is and however many jobs come or wait, each of the three takes no more than a
+//! quarter of the time. So none starves another, and heartbeats and requests always have the rest.
+//!
+//! Most of a job's placing is a survey of the cluster. Jobs that would wait long for one each share one, so the
+//! longer the backlog is, the faster it is worked off.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -15,6 +18,9 @@ const DUTY_DIVISOR: u32 = 4;
 const BURST: Duration = Duration::from_millis(50);
 /// Work that seems to have taken far longer than any does was interrupted by a pause of the process.
 const LONGEST_REST: Duration = Duration::from_secs(3);
+/// A job that is placed faster than this has had no survey worth sharing.
+const QUICK: Duration = Duration::from_millis(2);
+const MOST_SHARERS: usize = 256;
 
 #[derive(Default)]
 pub struct Duty {
@@ -25,7 +31,10 @@ pub struct Duty {
 #[derive(Default)]
 pub struct Backlog {
     pub planning: Duty,
+    admitting: Duty,
     pub placing: Duty,
+    /// What the last slow placing of one job took, halved at each quick one since.
+    survey: Duration,
     /// No queue is empty.
     queues: BTreeMap<TenantId, VecDeque<JobId>>,
     last_served: Option<TenantId>,
@@ -43,6 +52,42 @@ impl Duty {
 }
 
 impl Backlog {
+    /// Notes the time that one job took by itself.
+    pub fn note_try(&mut self, took: Duration) {
+        self.survey = if took < QUICK { self.survey / 2 } else { took };
+    }
+
+    /// The same for a job that did not wait.
+    pub fn note_admission(&mut self, began: Duration, took: Duration) {
+        self.note_try(took);
+        if took >= QUICK {
+            self.admitting.charge(began, took);
+        }
+    }
+
+    /// Whether a new job may be placed at once, and by itself.
+    pub fn may_admit(&self, now: Duration) -> bool {
+        self.admitting.may_work(now) && (self.survey < QUICK || self.queues.is_empty())
+    }
+
+    /// The next jobs in turn, if they should share a survey.
+    pub fn sharers(&self) -> Option<Vec<JobId>> {
+        if self.survey < QUICK {
+            return None;
+        }
+        let mut queues = Vec::from_iter(&self.queues);
+        queues.sort_by_key(|&(&tenant, _)| Some(tenant) <= self.last_served);
+        let mut queues = VecDeque::from_iter(queues.into_iter().map(|(_, queue)| queue.iter()));
+        let mut next = Vec::new();
+        while let Some(mut queue) = queues.pop_front().filter(|_| next.len() < MOST_SHARERS) {
+            if let Some(&job) = queue.next() {
+                next.push(job);
+                queues.push_back(queue);
+            }
+        }
+        (next.len() > 1 && self.survey * next.len() as u32 > BURST).then_some(next)
+    }
+
     /// Queues a job that has not been tried yet, ahead of its tenant's others.
     pub fn push_front(&mut self, tenant: TenantId, job: JobId) {
         self.queues.entry(tenant).or_default().push_front(job);
@@ -88,6 +133,19 @@ mod tests {
             }
             assert!((24..27).contains(&busy.as_secs()), "{busy:?}");
         }
+    }
+
+    #[test]
+    fn the_jobs_that_are_next_share_a_survey_only_while_surveys_are_slow() {
+        let mut backlog = Backlog::default();
+        backlog.refill((0..400).map(|job| (TenantId((job % 7).min(3) as _), JobId(job))));
+        backlog.pop();
+        assert_eq!(backlog.sharers(), None);
+        backlog.note_try(Duration::from_millis(20));
+        let sharers = backlog.sharers().unwrap();
+        assert_eq!(sharers, Vec::from_iter((0..MOST_SHARERS).flat_map(|_| backlog.pop())));
+        (0..4).for_each(|_| backlog.note_try(Duration::ZERO));
+        assert_eq!(backlog.sharers(), None);
     }
 
     #[test]

@@ -27,20 +27,48 @@ impl State {
             return;
         }
         self.place_new_jobs();
-        if !self.backlog.placing.may_work(self.now) {
+        if self.now < self.gather_until || !self.backlog.placing.may_work(self.now) {
             return;
         }
         let began = clock::now();
-        let deadline = began + SLICE;
-        while self.now >= self.gather_until
-            && let Some(job) = self.backlog.pop()
-        {
+        match self.backlog.sharers() {
+            Some(jobs) => self.place_together(&jobs, began),
+            None => self.place_one_by_one(began + SLICE),
+        }
+        self.backlog.placing.charge(self.now, clock::now() - began);
+    }
+
+    fn place_one_by_one(&mut self, deadline: Duration) {
+        while let Some(job) = self.backlog.pop() {
+            let began = clock::now();
             self.try_to_place(job);
+            self.backlog.note_try(clock::now() - began);
             if clock::now() >= deadline {
                 break;
             }
         }
-        self.backlog.placing.charge(self.now, clock::now() - began);
+    }
+
+    /// Surveys once for the backlog's next jobs, and places them for as long again.
+    fn place_together(&mut self, jobs: &[JobId], began: Duration) {
+        // One that has found no room will probably find none now, and takes nobody's CPU.
+        let lacks_room = |job| self.jobs.get(&job).is_some_and(|it| it.lacks_room);
+        let threads = |job| if lacks_room(job) { 1 } else { self.unplaced_of(job).count() as u64 };
+        let expected = jobs.iter().map(|&job| (job, threads(job))).collect();
+        self.planner.present().share_a_survey(self.now, expected);
+        let deadline = clock::now() + SLICE.max(clock::now() - began);
+        for _ in jobs {
+            self.backlog.pop().into_iter().for_each(|job| self.try_to_place(job));
+            if clock::now() >= deadline {
+                break;
+            }
+        }
+        self.planner.present().stop_sharing();
+    }
+
+    fn unplaced_of(&self, job: JobId) -> impl Iterator<Item = ThreadKey> {
+        let key = |thread| ThreadKey { job, thread: ThreadId(thread) };
+        self.directory.unplaced().range(key(0)..=key(u64::MAX)).copied()
     }
 
     /// Places the threads that this decision has left without a node, as far as there is time.
@@ -53,12 +81,14 @@ impl State {
             let Some(job) = self.jobs.get_mut(&id).filter(|it| it.unplaceable.is_none()) else {
                 continue;
             };
-            if deadline.is_some_and(|deadline| clock::now() >= deadline) {
+            let began = clock::now();
+            if began >= *deadline.get_or_insert(began + SLICE) || !self.backlog.may_admit(self.now)
+            {
                 job.unplaceable = Some("many jobs are being placed, and its turn is coming".into());
                 self.backlog.push_front(job.submission.job.tenant, id);
             } else {
-                deadline.get_or_insert_with(|| clock::now() + SLICE);
                 self.try_to_place(id);
+                self.backlog.note_admission(self.now, clock::now() - began);
             }
         }
     }
@@ -135,7 +165,6 @@ impl State {
 
     pub(super) fn place_job(&mut self, job: JobId) -> Result<(), Wait> {
         let key = |thread| ThreadKey { job, thread };
-        let all = key(ThreadId(0))..=key(ThreadId(u64::MAX));
         // They go first, or the threads that have made way for them would take the room again.
         let awaited = Vec::from_iter(self.directory.awaited_unhoused(job));
         for &(key, bytes) in &awaited {
@@ -144,7 +173,7 @@ impl State {
             }
         }
         while awaited.is_empty()
-            && let Some(&first) = self.directory.unplaced().range(all.clone()).next()
+            && let Some(first) = { self.unplaced_of(job).next() }
         {
             let entry = self.directory.entry(first).expect("the index lists only entries");
             let unborn = entry.epoch == Epoch::default();

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tidewater_model::{JobId, TenantId};
 
 /// Fewer threads than this are soon moved again.
-const LARGE_JOB: u64 = 1000;
+pub const LARGE_JOB: u64 = 1000;
 /// The crowd has all come when no large job has for this long,
 const LULL: Duration = Duration::from_millis(150);
 /// and nobody waits for longer than this.

@@ -225,6 +225,19 @@ fn a_small_job_in_lockstep_spreads_out_again_after_rolling_drains() {
 }
 
 #[test]
+fn jobs_that_share_a_survey_see_one_another() {
+    let mut world = World::uniform(40, 1.0, &[1.0; 5]);
+    let admit = |nth: usize| world.admit(nth % 5, 1, Habit::Busy, CpuNeed::Level(1));
+    let jobs = Vec::from_iter((0..40).map(admit));
+    // The one in the middle is left out, and has a survey of its own.
+    let sharers = jobs.iter().filter(|&&job| job != jobs[20]).map(|&job| (job, 1));
+    world.planner.share_a_survey(world.now, sharers.collect());
+    jobs.iter().for_each(|&job| world.place_ranks(job, |_, _| Thread::newborn(MB)).unwrap());
+    let nodes = BTreeMap::from_iter(jobs.iter().map(|&job| (world.nodes_of(job), job)));
+    assert_eq!(nodes.len(), 40, "{}", world.picture());
+}
+
+#[test]
 fn large_jobs_that_arrive_together_mostly_start_where_they_can_stay() {
     arrive_together(|moved| moved.iter().sum::<u64>() < 400);
 }

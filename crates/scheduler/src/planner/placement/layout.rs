@@ -168,7 +168,9 @@ impl Layout {
 
     /// Adds so many new threads like a lot's to a site.
     pub(super) fn admit(&mut self, like: &Lot, each: &Load, at: usize, threads: u64) {
-        match self.lots_at[at].last().filter(|&&lot| lot >= self.surveyed.len()) {
+        let is_alike = |lot: &Lot| (lot.job, lot.bytes) == (like.job, like.bytes);
+        let last = self.lots_at[at].last().filter(|&&lot| lot >= self.surveyed.len());
+        match last.filter(|&&lot| is_alike(&self.survey.lots[lot])) {
             Some(&admitted) => self.grow(admitted, threads as i64),
             None => _ = self.push(*each, Lot { from: at, at, threads, ..like.clone() }),
         }
