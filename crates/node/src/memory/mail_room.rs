@@ -285,18 +285,33 @@ impl Session {
         if !self.room(job).is_some_and(has_waited) || self.jobs[&job].job.reserved_bytes == 0 {
             return;
         }
-        let copies = self.keys_of(job).into_iter().map(|key| &self.threads[&key].copy);
-        let reserve_bytes = self.jobs[&job].job.birth_bytes;
-        let unused = copies
-            .filter(|it| it.started)
-            .map(|it| it.charge_bytes.min(reserve_bytes).saturating_sub(it.budget_bytes));
-        let unused_bytes: u64 = unused.sum();
+        let unused_bytes = self.unused_reserve_bytes(job);
         let worker = self.hosted(job).worker.as_mut().expect("it has a room");
         let room = &mut worker.mail_room;
         let bytes = room.lacking_bytes().min(unused_bytes.saturating_sub(room.borrowed_bytes));
         if bytes > 0 {
             room.borrowed_bytes += bytes;
             worker.process.set_mail_room(room.bytes());
+        }
+    }
+
+    pub(super) fn borrowed_mail_bytes(&self, job: JobId) -> u64 {
+        self.worker(job).map_or(0, |worker| worker.mail_room.borrowed_bytes)
+    }
+
+    /// Gives back what the mail no longer needs. Returns whether it may soon need less, to one who has waited so long.
+    pub(super) fn call_in_mail_loan(&mut self, job: JobId, waited: Duration) -> bool {
+        self.press_mail_room(job);
+        let mail_bytes = self.worker(job).map_or(0, |it| it.process.load().mail_bytes);
+        waited < UNRECEIVED_PATIENCE || unreceived_bytes(&self.jobs[&job]) < mail_bytes
+    }
+
+    /// Charges the room for so much of what it has borrowed. That must have left the purse.
+    pub(super) fn pay_mail_loan(&mut self, job: JobId, bytes: u64) {
+        if let Some(room) = self.room(job).filter(|_| bytes > 0) {
+            room.borrowed_bytes -= bytes;
+            self.quota.charged_bytes += bytes;
+            self.set_mail_charge(job, |charged| charged + bytes);
         }
     }
 
@@ -454,7 +469,7 @@ impl Session {
     }
 
     fn press_mail_room(&mut self, job: JobId) {
-        let Some(worker) = self.worker(job).filter(|it| it.mail_room.charged_bytes > 0) else {
+        let Some(worker) = self.worker(job).filter(|it| it.mail_room.bytes() > FREE_BYTES) else {
             return;
         };
         let load = worker.process.load();

@@ -21,6 +21,7 @@ pub mod peaks;
 pub mod quota;
 pub mod remains;
 pub mod reservations;
+mod reserves;
 pub mod saved_mail;
 pub mod shortage;
 pub mod shut_out;

@@ -228,7 +228,8 @@ impl Session {
         let copy = &self.threads.get(&key)?.copy;
         match copy.wishes.need?.0 {
             Need::Memory { charge_bytes, .. } => {
-                Some(Amount::bytes(charge_bytes.saturating_sub(copy.quota_bytes())))
+                let own_bytes = charge_bytes.saturating_sub(copy.quota_bytes());
+                Some(Amount::bytes(own_bytes.saturating_add(self.lent_reserve_bytes(key))))
             }
             Need::Child => Some(self.tickets(key, 1)),
             Need::Loan(size) => Some(self.price_of_loan(key, size)),
@@ -237,7 +238,8 @@ impl Session {
     }
 
     pub fn serve_from_quota(&mut self, key: ThreadKey, now: Instant) {
-        let (Some(price), Some((need, _))) = (self.price(key), self.thread(key).copy.wishes.need)
+        let (Some(price), Some((need, asked_at))) =
+            (self.price(key), self.thread(key).copy.wishes.need)
         else {
             return;
         };
@@ -269,6 +271,13 @@ impl Session {
             );
             return self.refuse(key, why);
         }
+        let lent_bytes = self.lent_reserve_bytes(key);
+        if lent_bytes > 0
+            && (self.call_in_mail_loan(key.job, now - asked_at)
+                || self.lent_reserve_bytes(key) < lent_bytes)
+        {
+            return self.stir_at(key, now + RETRY);
+        }
         let more_bytes = match need {
             Need::Memory { .. } if self.owes_peak(key) => return self.stir_at(key, now + RETRY),
             Need::Memory { charge_bytes, .. } => {
@@ -298,14 +307,16 @@ impl Session {
         }
         let answer = if need == Need::Child {
             Command::Child(Ok(self.name_child(key)))
-        } else if self.has_room(key, more_bytes) {
+        } else if self.has_room(key, more_bytes + lent_bytes) {
+            self.pay_mail_loan(key.job, lent_bytes);
             let charge_bytes = self.thread(key).copy.charge_bytes + more_bytes;
             self.set_charge(key, charge_bytes);
             if let Need::Memory { charge_bytes, .. } = need {
                 self.thread(key).copy.budget_bytes = charge_bytes;
             }
             Command::Memory(Ok(()))
-        } else if more_bytes > self.free_bytes() && self.hosted(key.job).can_never_fit {
+        } else if more_bytes + lent_bytes > self.free_bytes() && self.hosted(key.job).can_never_fit
+        {
             let (name, free) = (&self.node.spec.name, Size(self.free_bytes()));
             let why = format!(
                 "{name} has {free} free of the {} wanted, and no room could be made",
