@@ -10,6 +10,6 @@
 
 **Test.** `tests/cases/state/offer-is-never-answered.py`.
 
-**Still so.** If the move is asked for again, checkpoints wait again, for longer each time.
+**A second fix.** If the move was asked for again, checkpoints waited again, for longer each time. An offer is now also withdrawn after five seconds if its thread waits for a checkpoint. The destination goes on fetching for a minute, and the next offer takes that fetch over.
 
-**Cost.** A slow destination fetches again the file that it was in the middle of. No format changed.
+**Cost.** A move to a slow destination may take several offers. No format changed.

@@ -44,6 +44,8 @@ pub struct Session {
     pub jobs: BTreeMap<JobId, Hosted>,
     /// The latest jobs to end, since entries and offers of theirs may still be on their way.
     pub ended_jobs: VecDeque<JobId>,
+    /// For jobs that are no longer here, each with when it left.
+    pub kept_fetches: BTreeMap<JobId, (crate::hosting::jobs::Fetch, Instant)>,
     pub threads: HashMap<ThreadKey, Resident>,
     pub locations: Locations,
     stirred: BTreeSet<ThreadKey>,
@@ -122,6 +124,7 @@ impl Session {
             past_totals: Default::default(),
             jobs: Default::default(),
             ended_jobs: Default::default(),
+            kept_fetches: Default::default(),
             unfit: Default::default(),
             threads: Default::default(),
             locations: Default::default(),

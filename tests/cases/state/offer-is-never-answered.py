@@ -15,4 +15,8 @@ with Cluster(nodes=2) as cluster:
     cluster.call("move", job, "--to", "node1", limit=4)
     before = saved()
     went_on = until(lambda: saved() > before, 60)
-    verdict(went_on, f"the count of checkpoints went from {before} to {saved()}, and the thread is {cluster.listing('threads', job)[0]['state']}")
+    # A client that insists has the offer made again and again.
+    cluster.call("move", job, "--to", "node1", limit=1)
+    again = saved()
+    cluster.call("move", job, "--to", "node1", limit=30)
+    verdict(went_on and saved() > again, f"the count of checkpoints went from {before} to {again} and {saved()}, and the thread is {cluster.listing('threads', job)[0]['state']}")

@@ -10,7 +10,7 @@ use crate::replicas::saves::Billets;
 use crate::session::{Handle, Session};
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tidewater_model::{Job, JobId, NodeId, ThreadId, ThreadKey};
 use tidewater_transport::{Class, Flow};
 use tokio::task::AbortHandle;
@@ -20,6 +20,8 @@ const ENDED_JOBS_KEPT: usize = 1024;
 /// at this speed.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(30);
 const SLOW_FETCH_BYTES_PER_S: u64 = 4 << 20;
+/// A fetch goes on for this long after an offer is withdrawn, since it may be made again.
+const FETCH_KEPT_FOR: Duration = Duration::from_secs(60);
 
 pub struct Hosted {
     pub job: Arc<Job>,
@@ -47,9 +49,11 @@ pub struct Hosted {
     pub billets: Billets,
     /// `None` until the program and inputs are on this disk.
     pub files: Option<Files>,
-    fetch: AbortHandle,
+    fetch: Fetch,
     pub worker: Option<Running>,
     pub claims: Claims,
+    /// Another node has offered one of its threads.
+    pub was_offered: bool,
     /// How long a destination has to answer the offer of one of its threads.
     pub offer_timeout: Duration,
 }
@@ -60,13 +64,16 @@ impl Hosted {
     }
 }
 
-impl Drop for Hosted {
+/// Brings a job's files to this disk, until it is dropped.
+pub struct Fetch(AbortHandle);
+
+impl Drop for Fetch {
     fn drop(&mut self) {
-        self.fetch.abort();
+        self.0.abort();
     }
 }
 
-fn fetch_files(node: Arc<Node>, session: Handle, job: Arc<Job>, doubted: bool) -> AbortHandle {
+fn fetch_files(node: Arc<Node>, session: Handle, job: Arc<Job>, doubted: bool) -> Fetch {
     let fetch = async move {
         let id = job.id;
         let give_back_while_hung = async {
@@ -83,14 +90,17 @@ fn fetch_files(node: Arc<Node>, session: Handle, job: Arc<Job>, doubted: bool) -
             () = give_back_while_hung => {}
         }
     };
-    tokio::spawn(fetch).abort_handle()
+    Fetch(tokio::spawn(fetch).abort_handle())
 }
 
 impl Session {
     pub fn host(&mut self, job: &Job) -> &mut Hosted {
         self.jobs.entry(job.id).or_insert_with(|| {
             let job = Arc::new(job.clone());
-            let fetch = fetch_files(self.node.clone(), self.handle.clone(), job.clone(), false);
+            let fetch = match self.kept_fetches.remove(&job.id) {
+                Some((fetch, _)) => fetch,
+                None => fetch_files(self.node.clone(), self.handle.clone(), job.clone(), false),
+            };
             let input_bytes: u64 = job.spec.inputs.iter().map(|input| input.bytes).sum();
             Hosted {
                 offer_timeout: OFFER_TIMEOUT
@@ -114,11 +124,13 @@ impl Session {
                 fetch,
                 worker: None,
                 claims: Claims::default(),
+                was_offered: false,
             }
         })
     }
 
     fn on_files(&mut self, job: JobId, files: Files) {
+        self.kept_fetches.remove(&job);
         let Some(hosted) = self.jobs.get_mut(&job) else { return };
         hosted.files = Some(files);
         for key in self.keys_of(job) {
@@ -148,6 +160,12 @@ impl Session {
             self.trim_quota(hosted.job.tenant);
             // The job's success may be waiting to hear of this.
             self.sync.request();
+            if hosted.was_offered && hosted.files.is_none() && !self.has_ended(job) {
+                self.kept_fetches.insert(job, (hosted.fetch, Instant::now()));
+                self.handle.post_after(FETCH_KEPT_FOR, |session| {
+                    session.kept_fetches.retain(|_, (_, since)| since.elapsed() < FETCH_KEPT_FOR)
+                });
+            }
         }
     }
 
@@ -166,6 +184,7 @@ impl Session {
             self.ended_jobs.push_front(job);
         }
         self.end_worker(job);
+        self.kept_fetches.remove(&job);
         self.locations.forget_job(job);
         for key in self.keys_of(job) {
             self.thread(key).copy.parked.clear();

@@ -50,6 +50,12 @@ impl Session {
         }
     }
 
+    pub(super) fn on_slow_offer(&mut self, key: ThreadKey) {
+        if self.thread(key).copy.saving.is_awaited() {
+            self.abort_departure(key);
+        }
+    }
+
     /// The destination may only be slow to fetch the job's files, so the next offer gets longer.
     pub(super) fn on_unanswered_offer(&mut self, key: ThreadKey, waited: Duration) {
         tracing::warn!("the offer of thread {key} was not answered in {waited:.0?}");

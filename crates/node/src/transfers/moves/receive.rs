@@ -142,7 +142,9 @@ impl Lane<'_> {
                 session.urge_heartbeat.notify_one();
                 return Err(None);
             }
-            Ok((session.consider(&job, to, &asked)?, session.has_queue_for_cpus(job.id)))
+            let errand = session.consider(&job, to, &asked)?;
+            session.hosted(job.id).was_offered = true;
+            Ok((errand, session.has_queue_for_cpus(job.id)))
         });
         match answer.await.unwrap_or(Err(None)) {
             Ok((errand, has_queue)) => {

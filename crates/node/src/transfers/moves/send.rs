@@ -25,6 +25,9 @@ use tokio::sync::{mpsc, watch};
 /// A thread whose destination takes longer than this to open its checkpoint is sent in full.
 const DISK_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// An offer that has had no answer for this long gives way to a checkpoint that its thread waits for.
+const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(5);
+
 pub struct Cargo {
     pub errand: Errand,
     pub offer: Offer,
@@ -209,6 +212,10 @@ impl Lane<'_> {
 
     async fn withdraw_unanswered(&mut self) -> io::Result<()> {
         let now = Instant::now();
+        let is_slow = |it: &&Berth| !it.accepted && now > it.offered_at + CHECKPOINT_PATIENCE;
+        for berth in self.berths.iter().filter(is_slow) {
+            self.offered[&berth.id].post(Session::on_slow_offer);
+        }
         let is_late = |berth: &&Berth| !berth.accepted && now > berth.offered_at + berth.timeout;
         let late = self.berths.iter().filter(is_late).map(|berth| (berth.id, berth.timeout));
         for (id, timeout) in Vec::from_iter(late) {
