@@ -26,7 +26,7 @@ The test is `every_node_is_pinged_from_its_own_side_of_a_partition`. A node that
 
 A thread that grows until only such a node would do [now gets there too](thread-outgrows-the-dialled-nodes.md).
 
-**Still so.** A cut between just two nodes delays their mail for as long as it lasts, and is named only if one of them pings the other.
+**Still so.** A cut between just two nodes delays their mail for as long as it lasts.
 
 **Cost.** Four connections and four small calls a second for each node. A node that is cut off from all others for more than about 40 s now loses its threads' work since their last checkpoints.
 Nodes have a new request, and a report has two new fields.

@@ -1,9 +1,10 @@
 //! Finds out whether its neighbours in the order of ids can be reached, and tells the leader.
 //!
-//! A lease needs only a node's own calls to the controllers, so it says nothing of that.
+//! A lease needs only a node's own calls to the controllers, so it says nothing of that. A cut may part just two nodes, so
+//! those that it has sent mail are pinged too, one at a time.
 
 use crate::session::Session;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use tidewater_model::NodeId;
 use tidewater_protocol::entry::Seat;
@@ -17,7 +18,13 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 const FAILURES_IN_A_ROW: u32 = 5;
 
 #[derive(Default)]
-pub struct Pings(BTreeMap<Seat, Peer>);
+pub struct Pings {
+    peers: BTreeMap<Seat, Peer>,
+    /// The nodes that have been sent mail since they last answered a ping.
+    unanswered: BTreeSet<NodeId>,
+    /// The one of those that is pinged now.
+    suspect: Option<NodeId>,
+}
 
 #[derive(Default)]
 struct Peer {
@@ -28,6 +35,24 @@ struct Peer {
 }
 
 impl Pings {
+    pub fn note_mail_to(&mut self, node: NodeId) {
+        self.unanswered.insert(node);
+    }
+
+    fn note_answer(&mut self, node: NodeId) {
+        self.unanswered.remove(&node);
+        if self.suspect == Some(node) {
+            self.choose_suspect();
+        }
+    }
+
+    /// It stays with a node until that answers.
+    fn choose_suspect(&mut self) -> Option<NodeId> {
+        let onward = self.suspect.and_then(|it| self.unanswered.range(it..).next());
+        self.suspect = onward.or(self.unanswered.first()).copied();
+        self.suspect
+    }
+
     pub fn reached(&self) -> Vec<NodeId> {
         self.with_failures(|failures| failures == 0)
     }
@@ -37,7 +62,7 @@ impl Pings {
     }
 
     fn with_failures(&self, is_it: impl Fn(u32) -> bool) -> Vec<NodeId> {
-        let found = self.0.iter().filter(|(_, peer)| peer.failures.is_some_and(&is_it));
+        let found = self.peers.iter().filter(|(_, peer)| peer.failures.is_some_and(&is_it));
         found.map(|(seat, _)| seat.node).collect()
     }
 }
@@ -53,10 +78,13 @@ impl Session {
     /// Sends the pings that are due.
     pub fn ping_peers(&mut self) {
         let interval = crate::cpu::chore_interval(PING_EVERY, self.node.spec.cpus);
-        let mut known = std::mem::take(&mut self.pings.0);
-        for member in peers_in(self.roster.live_after(self.seat.node)) {
+        let mut known = std::mem::take(&mut self.pings.peers);
+        self.pings.unanswered.retain(|&node| self.roster.live(node).is_some());
+        let suspect = self.pings.choose_suspect().and_then(|node| self.roster.live(node));
+        for member in peers_in(self.roster.live_after(self.seat.node)).chain(suspect) {
             let seat = Seat { node: member.id, session: member.session.expect("it is live") };
-            let peer = self.pings.0.entry(seat).or_insert(known.remove(&seat).unwrap_or_default());
+            let peer =
+                self.pings.peers.entry(seat).or_insert(known.remove(&seat).unwrap_or_default());
             if peer.is_in_flight || peer.pinged_at.is_some_and(|at| at.elapsed() < interval) {
                 continue;
             }
@@ -72,7 +100,10 @@ impl Session {
     }
 
     fn on_ping_ended(&mut self, seat: Seat, is_answered: bool) {
-        let Some(peer) = self.pings.0.get_mut(&seat) else { return };
+        if is_answered {
+            self.pings.note_answer(seat.node);
+        }
+        let Some(peer) = self.pings.peers.get_mut(&seat) else { return };
         let failures = if is_answered { 0 } else { peer.failures.unwrap_or(0).saturating_add(1) };
         (peer.failures, peer.is_in_flight) = (Some(failures), false);
     }

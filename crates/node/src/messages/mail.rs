@@ -112,6 +112,7 @@ impl Session {
             if hops == 0 {
                 self.count_mail(job, node, packets.len());
             }
+            self.pings.note_mail_to(node);
             self.pass_to_node(node, job, (origin, hops), packets);
         }
     }
