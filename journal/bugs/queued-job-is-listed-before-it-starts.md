@@ -10,4 +10,6 @@
 
 **Test.** `tests/cases/connectors/queued-job-is-listed-before-it-starts.py`.
 
-**Cost.** A tenant's dependent jobs start one listing after another. The third listing counts at any age, so that a slow store cannot starve a job.
+**Cost.** A tenant's dependent jobs start one listing after another.
+
+**A second fix.** The third listing used to count at any age, so that a slow store could not starve a job. Now a job keeps its place four times as long after each listing in vain, and the nth may be n seconds old (`third-listing-counts-at-any-age.py`).

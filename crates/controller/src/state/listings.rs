@@ -9,12 +9,13 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tidewater_model::JobId;
 use tidewater_model::objects::{RemoteInput, StoreError};
 
-/// A job keeps its tenant's later jobs waiting for this long, while it is listed.
+/// A job keeps its tenant's later jobs waiting for this long while it is listed, and four times as long for each
+/// listing that it has had in vain. Otherwise they could take its room each time.
 const PLACE_KEPT_FOR: Duration = Duration::from_secs(2);
-/// A job that cannot start this soon after its listing is listed again.
+const MOST_LENGTHENINGS: u32 = 6;
+/// A job that cannot start this soon after its listing is listed again. Each further one has this much longer, since
+/// the leader may be slow.
 const FRESH_FOR: Duration = Duration::from_secs(1);
-/// The last one counts at any age, or later jobs could take its room each time.
-const MOST_LISTINGS: u32 = 3;
 
 type Listed = Result<Arc<[RemoteInput]>, StoreError>;
 
@@ -77,9 +78,7 @@ impl State {
             Some((stage @ (Stage::KeepsPlace { .. } | Stage::SetAside), _)) => {
                 *stage = Stage::SetAside
             }
-            Some((Stage::Done { listed, at }, count))
-                if self.now < *at + FRESH_FOR || *count >= MOST_LISTINGS =>
-            {
+            Some((Stage::Done { listed, at }, count)) if self.now < *at + FRESH_FOR * *count => {
                 let listed = listed.clone();
                 self.adopt_listing(job, listed);
                 return true;
@@ -90,9 +89,11 @@ impl State {
                     self.is_set_aside_for_listing(other)
                         && self.unlisted(other).is_some_and(|it| it.tenant == tenant)
                 };
-                let stage = match self.listings.begun.keys().any(is_slow) {
+                let count = self.listings.begun.get(&job).map_or(0, |it| it.1);
+                let until = self.now + PLACE_KEPT_FOR * 4u32.pow(count.min(MOST_LENGTHENINGS));
+                let stage = match count == 0 && self.listings.begun.keys().any(is_slow) {
                     true => Stage::SetAside,
-                    false => Stage::KeepsPlace { until: self.now + PLACE_KEPT_FOR },
+                    false => Stage::KeepsPlace { until },
                 };
                 self.begin_listing(job, stage);
             }
