@@ -288,6 +288,14 @@ impl<M> Cache<M> {
         self.frames.extract_if(.., |it| !it.is_dirty).map(|it| it.memory).collect()
     }
 
+    /// Gives up the file's frames that have no changes, the oldest first, until no more than `most` are left in all.
+    pub fn trim(&mut self, file: u64, most: usize) -> Vec<M> {
+        let excess = self.frames.len().saturating_sub(most);
+        let is_idle =
+            |it: &mut Frame<M>| !it.is_dirty && it.place.is_some_and(|it| it.file == file);
+        self.frames.extract_if(.., is_idle).take(excess).map(|it| it.memory).collect()
+    }
+
     /// Leaves the program some of the memory that the cache has taken.
     pub fn halve(&mut self) {
         self.most_frames = Self::LEAST_FRAMES.max(self.frames.len() / 2);

@@ -20,6 +20,9 @@ use tidewater_protocol::wire::worker::Event;
 
 const ZEROS: [u8; PAGE_BYTES as usize] = [0; _];
 const LARGEST_CACHE_BYTES: u64 = 256 << 20;
+/// A closed file stays cached only in this part of the memory that the thread could have, or in so many frames.
+const CLOSED_DIVISOR: u64 = 8;
+const LEAST_CLOSED_FRAMES: u64 = 16;
 /// What an entry of a table takes of the worker's own memory, at most.
 const RUN_BYTES: u64 = 128;
 /// Less garbage than this, or than the thread's size, is not worth a checkpoint.
@@ -62,6 +65,22 @@ impl Thread {
             self.settle(fx);
         }
         self.tend_garbage(fx);
+        Ok(())
+    }
+
+    /// Nobody else can take memory back from a cache, so one that is done with must not keep much.
+    pub(super) fn close_chunks(&mut self, file: u64, fx: &mut Effects) -> Outcome<()> {
+        let Some(chunks) = &mut self.system.chunks else { return Ok(()) };
+        chunks.cache.close(file);
+        if self.behaves_as(Behaviour::V3) && self.may_shed_cache() {
+            let most =
+                (self.memory_bytes().0 / CLOSED_DIVISOR / CHUNK_BYTES).max(LEAST_CLOSED_FRAMES);
+            let blocks = self.chunks().cache.trim(file, most as usize);
+            if !blocks.is_empty() {
+                blocks.into_iter().try_for_each(|block| self.space.free_block(block))?;
+                self.settle(fx);
+            }
+        }
         Ok(())
     }
 

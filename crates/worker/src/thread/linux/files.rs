@@ -195,8 +195,8 @@ impl Thread {
         self.release_locks(&file.node, Owner::OpenFile(key));
         self.stop_watching(key);
         self.system.additions.listings.end(key);
-        if let (&Node::Written(file), Some(chunks)) = (&file.node, &mut self.system.chunks) {
-            chunks.cache.close(file);
+        if let Node::Written(file) = file.node {
+            self.close_chunks(file, fx)?;
         }
         if file.lock.is_some() {
             self.state.process.fibres.wake_for_file_lock();
