@@ -104,6 +104,17 @@ impl Snapshot {
         BuildHasherDefault::<DefaultHasher>::default().hash_one((self.now_s.to_bits(), choice))
     }
 
+    /// The jobs with an unborn or suspended thread that no node has room for, and its size.
+    pub fn too_large_for_now(&self) -> Vec<(JobId, u64)> {
+        let open = self.nodes.iter().filter(|node| node.is_open);
+        let room_bytes = open.map(|it| it.free_bytes + it.suspending_bytes as i64).max();
+        let sizes = self.jobs.iter().filter_map(|(&id, job)| {
+            let unborn = job.unborn_bytes.checked_div(job.unborn_threads);
+            Some((id, unborn.or(job.suspended.first().map(|thread| thread.bytes))?))
+        });
+        sizes.filter(|&(_, bytes)| Some(bytes as i64) > room_bytes).collect()
+    }
+
     pub(super) fn takes(&self, job: &Job, at: usize) -> bool {
         self.nodes[at].is_open && job.unfit.binary_search(&at).is_err()
     }

@@ -37,6 +37,8 @@ pub(super) struct Memory {
     /// Since when requests have been waiting.
     short_since: Option<Duration>,
     hopeless: BTreeSet<(JobId, NodeId)>,
+    /// See [`Snapshot::too_large_for_now`].
+    too_large: Vec<(JobId, u64)>,
 }
 
 impl State {
@@ -102,7 +104,10 @@ impl State {
             self.review_orders();
         }
         self.end_quota_deadlocks();
-        let plan = match self.take_snapshot() {
+        let snapshot = self.take_snapshot();
+        self.memory.too_large =
+            snapshot.as_ref().map(Snapshot::too_large_for_now).unwrap_or_default();
+        let plan = match snapshot {
             Some(snapshot) => {
                 let plan = self.memory.shares.plan(&snapshot);
                 self.carry_out(&plan, &snapshot);

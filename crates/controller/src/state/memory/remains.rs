@@ -1,4 +1,5 @@
-//! Has a node unload the mail of exited threads, for a request that waits there or a job that is put on disk.
+//! Has a node unload the mail of exited threads, for a request that waits there, a thread that no node has room
+//! for, or a job that is put on disk.
 //!
 //! Mail for which another node has room goes at once. The rest goes only once it has had its turn, and only if that
 //! meets the request.
@@ -20,8 +21,12 @@ impl State {
         let (mut going, others): (Vec<_>, Vec<_>) = all.partition(|it| self.is_held_on_disk(it.0));
         let free_bytes =
             self.nodes[&id].member.spec.memory_bytes.saturating_sub(report.memory.used_bytes);
-        let lacks =
-            report.memory.shortages.iter().filter_map(|it| it.bytes.checked_sub(free_bytes));
+        // A job's own thread may be the receiver, which must be in memory together with the mail.
+        let unhoused = self.memory.too_large.iter().filter_map(|&(job, bytes)| {
+            (self.nodes[&id].is_usable() && others.iter().all(|it| it.0 != job)).then_some(bytes)
+        });
+        let wants = report.memory.shortages.iter().map(|it| it.bytes).chain(unhoused);
+        let lacks = wants.filter_map(|bytes| bytes.checked_sub(free_bytes));
         let Some(mut lack_bytes) = lacks.min().filter(|_| !others.is_empty()) else {
             return (going, false);
         };
