@@ -328,13 +328,13 @@ impl Session {
         }
         let largest_bytes = self.roster.largest_memory_bytes().max(self.node.spec.memory_bytes);
         let copy = &mut self.thread(key).copy;
-        if copy.charge_bytes.saturating_add(least_bytes.saturating_sub(FREE_BYTES)) > largest_bytes
+        if copy.budget_bytes.saturating_add(least_bytes.saturating_sub(FREE_BYTES)) > largest_bytes
         {
             copy.wishes.stuck.get_or_insert(format!(
                 "there is no room for a message: thread {} has {} and needs {} more for it, but the \
                  largest node has {}; send it in parts, or add a larger node",
                 key.thread,
-                Size(copy.charge_bytes),
+                Size(copy.budget_bytes),
                 Size(least_bytes),
                 Size(largest_bytes)
             ));
