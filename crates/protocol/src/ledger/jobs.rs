@@ -60,6 +60,16 @@ impl Ledger {
         self.quota_waits.iter_mut().filter_map(take).collect()
     }
 
+    /// The other jobs of this one's tenant that wait for quota, if it holds any.
+    pub fn waiting_for_quota_beside(&self, job: JobId) -> Vec<(JobId, Amount)> {
+        let waits = self
+            .jobs
+            .get(&job)
+            .into_iter()
+            .flat_map(|it| self.quota_waits.range(jobs_of(it.tenant)));
+        waits.map(|(key, wait)| (key.1, wait.need)).filter(|it| it.0 != job).collect()
+    }
+
     /// Whether a job that has given way could have so much again, or all of a quota that is smaller.
     pub fn may_come_back(&mut self, job: JobId, need: Amount) -> bool {
         let tenant = self.jobs[&job].tenant;
@@ -142,9 +152,6 @@ impl Ledger {
         }
         let must_give_way = self.jobs[&want.job].may_give_way;
         self.quota_waits.insert((want.tenant, want.job), QuotaWait { must_give_way, ..wait });
-        if must_give_way {
-            self.regaining.remove(&(want.tenant, want.job));
-        }
         must_give_way
     }
 

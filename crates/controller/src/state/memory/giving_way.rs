@@ -1,4 +1,4 @@
-//! Ends a deadlock among a tenant's jobs that wait for one another's quota.
+//! Ends a deadlock among a tenant's jobs that wait for one another's quota or room.
 //!
 //! One of them is put on disk, where it counts for no quota, and comes back once it fits with what it
 //! had asked for. So each return is followed by a grant, and the jobs cannot trade places for ever.
@@ -11,11 +11,25 @@ use tidewater_model::{Amount, JobId};
 impl State {
     pub(super) fn end_quota_deadlocks(&mut self) {
         for (job, need) in self.ledger.take_deadlocked() {
-            if self.may_run_on(job) && self.jobs[&job].history.giving_way.is_none() {
-                tracing::info!(%job, "job gives way to its tenant's others");
-                self.set_giving_way(job, Some(need));
-                self.suspend_whole(job);
+            self.give_way(job, need);
+        }
+    }
+
+    /// A job that waits for quota may hold the room that one of these waits for, which holds that quota.
+    pub(super) fn give_way_to(&mut self, starved: &[JobId]) {
+        for &other in starved {
+            for (job, need) in self.ledger.waiting_for_quota_beside(other) {
+                self.give_way(job, need);
             }
+        }
+    }
+
+    fn give_way(&mut self, job: JobId, need: Amount) {
+        if self.may_run_on(job) && self.jobs[&job].history.giving_way.is_none() {
+            tracing::info!(%job, "job gives way to its tenant's others");
+            self.ledger.keep_only_for(|other| other != job);
+            self.set_giving_way(job, Some(need));
+            self.suspend_whole(job);
         }
     }
 

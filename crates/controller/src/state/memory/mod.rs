@@ -118,6 +118,7 @@ impl State {
                 Plan::default()
             }
         };
+        self.give_way_to(&plan.starved);
         self.ledger.set_earmarks(plan.earmarks);
         self.memory.hopeless = plan.hopeless;
         self.memory.next_plan = self.now + PERIOD.max((clock::now() - began) * TIME_DIVISOR);
