@@ -45,12 +45,29 @@ impl Ledger {
         }
     }
 
+    /// A job that has lost threads waits for the most that they can have had. An equal part of the least is kept for it.
+    fn bound_unseen_losses(&mut self) {
+        let restoring = self.jobs.iter().filter(|(_, job)| job.restoring > 0);
+        for (id, job) in Vec::from_iter(restoring.map(|(&id, &job)| (id, job))) {
+            let account = &self.accounts[&job.tenant];
+            let Some(bound) = account.bound.filter(|it| it.bytes != ANYTHING.bytes) else {
+                continue;
+            };
+            let most_bytes = (bound - self.table.usage(Some(job.tenant)).leased()).bytes;
+            let least_bytes = most_bytes.saturating_sub(account.quota.bytes / STEPS * 2);
+            self.keep_for(id, least_bytes / account.restoring * job.restoring);
+            let bound_bytes = self.pinned(id).bytes + most_bytes;
+            self.jobs.entry(id).and_modify(|job| job.bound_bytes = bound_bytes);
+        }
+    }
+
     /// Acts once, when every inherited session has reported or ended.
     pub(super) fn apply_inherited_bounds(&mut self) {
         if !self.unreported.is_empty() || !std::mem::take(&mut self.has_inherited_bounds) {
             return;
         }
         self.changed.extend(self.accounts.keys());
+        self.bound_unseen_losses();
         for (&tenant, account) in self.accounts.iter_mut().filter(|it| it.1.restoring > 0) {
             let Some(bound) = account.bound else { continue };
             let rest = bound - self.table.usage(Some(tenant)).leased();

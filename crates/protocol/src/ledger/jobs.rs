@@ -129,10 +129,11 @@ impl Ledger {
     /// Whether a request that does not fit the quota, or the allowance of workers, should wait for other jobs.
     pub(super) fn waits_for_quota(&mut self, want: &Want, now: Duration) -> bool {
         let quota = self.accounts[&want.tenant].quota;
-        let patience = match self.jobs.get(&want.job).map_or(0, |it| it.patient_bytes) {
-            u64::MAX => quota,
-            bytes => Amount::bytes(bytes.min(quota.bytes)),
-        };
+        let patience =
+            match self.jobs.get(&want.job).map_or(0, |it| it.patient_bytes.max(it.bound_bytes)) {
+                u64::MAX => quota,
+                bytes => Amount::bytes(bytes.min(quota.bytes)),
+            };
         let lacks_threads = want.need.threads > self.left(want.tenant).threads
             || want.need.threads > 0 && self.is_past_allowed_workers(want.tenant);
         let alone = self.pinned(want.job) + want.need;

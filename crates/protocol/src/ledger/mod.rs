@@ -91,6 +91,8 @@ struct JobAccount {
     /// How many nodes there were when it was admitted.
     admitted_with: Option<u64>,
     patient_bytes: u64,
+    /// The most that it can have had before a loss which no leader saw.
+    bound_bytes: u64,
     may_give_way: bool,
 }
 
