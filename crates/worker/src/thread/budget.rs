@@ -62,19 +62,21 @@ impl Thread {
             );
         }
         while extra_bytes > 0 && wanted > self.state.budget.charge_bytes {
-            let budget = &mut self.state.budget;
-            let asked = if budget.asking_exactly {
+            let asked = if self.state.budget.asking_exactly {
                 wanted
             } else {
                 let reserve = Some(self.program.job.birth_bytes).filter(|&it| wanted <= it);
                 step_ahead(used_bytes, extra_bytes).min(reserve.unwrap_or(cap))
             };
+            // Such a request may wait for as long as other jobs run.
+            if asked == wanted {
+                self.retry_without_cache()?;
+            }
             let answer = ready(self.io.try_memory(asked, asked == wanted, fx))?;
-            budget.asking_exactly = answer.is_err() && asked > wanted;
+            self.state.budget.asking_exactly = answer.is_err() && asked > wanted;
             match answer {
                 Ok(()) => self.set_charge(asked),
                 Err(reason) if asked == wanted => {
-                    self.retry_without_cache()?;
                     return self.refuse(extra_bytes, &reason);
                 }
                 Err(_) => {}

@@ -140,7 +140,7 @@ impl Thread {
         Ok(Ok(()))
     }
 
-    /// Stops a call that is about to be refused memory, if the cache can give some up. It is then made again.
+    /// Stops a call that is about to wait for memory or be refused it, if the cache can give some up. It is then made again.
     pub(in crate::thread) fn retry_without_cache(&mut self) -> Outcome<()> {
         let has_frames =
             self.system.chunks.as_ref().is_some_and(|it| it.cache.has_frames_to_shed());
