@@ -33,8 +33,6 @@ use victims::Claimant;
 const MOVES_FOUND_S: f64 = 2.0 * REPORTS_DUE_S;
 /// A move is cheaper than a suspension, so a thread is suspended only to go elsewhere no sooner than this.
 const RELOCATE_AFTER_S: f64 = 3.0 * READING_S;
-/// Time enough for moves and suspensions to make room, if they can.
-const STARVED_AFTER_S: f64 = 10.0;
 
 #[derive(Debug, Default)]
 pub struct MemoryShares {
@@ -52,8 +50,6 @@ pub struct Plan {
     pub turned_away: Vec<JobId>,
     /// Requests that would not fit even if their jobs had every node to themselves.
     pub hopeless: BTreeSet<(JobId, NodeId)>,
-    /// Jobs whose threads have long been short of room.
-    pub starved: Vec<JobId>,
 }
 
 impl MemoryShares {
@@ -72,7 +68,6 @@ impl MemoryShares {
                 bytes += u64::from(is_met && !shortage.has_quota) * shortage.bytes;
             }
             let waited_s = self.clocks.short_for_s(claimant.id).unwrap_or(0.0);
-            plan.starved.extend((waited_s >= STARVED_AFTER_S).then_some(claimant.id));
             match claimant.job.unborn_bytes {
                 0 => {}
                 _ if let Some(born) = bear(&mut room, claimant, waited_s) => bytes += born,

@@ -6,7 +6,11 @@
 //! Invariant: a job is counted again before any of its threads is resumed to run.
 
 use crate::state::State;
+use std::time::Duration;
 use tidewater_model::{Amount, JobId};
+
+/// Time enough for moves and suspensions to make room, if they can.
+const STARVED_AFTER: Duration = Duration::from_secs(10);
 
 impl State {
     pub(super) fn end_quota_deadlocks(&mut self) {
@@ -15,9 +19,20 @@ impl State {
         }
     }
 
-    /// A job that waits for quota may hold the room that one of these waits for, which holds that quota.
-    pub(super) fn give_way_to(&mut self, starved: &[JobId]) {
-        for &other in starved {
+    /// A job that waits for quota may hold the room that the holder of that quota waits for.
+    pub(super) fn give_way_to_jobs_without_room(&mut self) {
+        let loads = self.nodes.values().flat_map(|node| &node.report.jobs);
+        let jobs = (loads.filter(|load| load.wanted_bytes > 0).map(|load| load.job))
+            .chain(self.directory.jobs_with_suspended_threads())
+            .chain(self.directory.jobs_with_unhoused_threads())
+            .chain(self.directory.jobs().map(|it| it.0).filter(|job| self.jobs[job].lacks_room))
+            .filter(|&job| !self.is_held_on_disk(job));
+        let since =
+            |job| (job, self.memory.lacks_room_since.get(&job).copied().unwrap_or(self.now));
+        self.memory.lacks_room_since = jobs.map(since).collect();
+        let starved =
+            self.memory.lacks_room_since.iter().filter(|it| self.now >= *it.1 + STARVED_AFTER);
+        for other in Vec::from_iter(starved.map(|(&job, _)| job)) {
             for (job, need) in self.ledger.waiting_for_quota_beside(other) {
                 self.give_way(job, need);
             }

@@ -37,6 +37,8 @@ pub(super) struct Memory {
     /// Since when requests have been waiting.
     short_since: Option<Duration>,
     hopeless: BTreeSet<(JobId, NodeId)>,
+    /// Since when each job has had a thread that lacks room on the nodes.
+    lacks_room_since: BTreeMap<JobId, Duration>,
     /// See [`Snapshot::too_large_for_now`].
     too_large: Vec<(JobId, u64)>,
 }
@@ -101,6 +103,7 @@ impl State {
         if self.now >= self.memory.next_review {
             self.memory.next_review = self.now + REVIEW_EVERY;
             self.bring_jobs_back();
+            self.give_way_to_jobs_without_room();
             self.review_orders();
         }
         self.end_quota_deadlocks();
@@ -118,7 +121,6 @@ impl State {
                 Plan::default()
             }
         };
-        self.give_way_to(&plan.starved);
         self.ledger.set_earmarks(plan.earmarks);
         self.memory.hopeless = plan.hopeless;
         self.memory.next_plan = self.now + PERIOD.max((clock::now() - began) * TIME_DIVISOR);
