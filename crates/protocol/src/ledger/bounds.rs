@@ -47,15 +47,18 @@ impl Ledger {
 
     /// A job that has lost threads waits for the most that they can have had. An equal part of the least is kept for it.
     fn bound_unseen_losses(&mut self) {
-        let restoring = self.jobs.iter().filter(|(_, job)| job.restoring > 0);
-        for (id, job) in Vec::from_iter(restoring.map(|(&id, &job)| (id, job))) {
-            let account = &self.accounts[&job.tenant];
+        let losers = Vec::from_iter(self.regaining.keys().copied());
+        for &(tenant, id) in &losers {
+            let account = &self.accounts[&tenant];
             let Some(bound) = account.bound.filter(|it| it.bytes != ANYTHING.bytes) else {
                 continue;
             };
-            let most_bytes = (bound - self.table.usage(Some(job.tenant)).leased()).bytes;
+            let most_bytes = (bound - self.table.usage(Some(tenant)).leased()).bytes;
             let least_bytes = most_bytes.saturating_sub(account.quota.bytes / STEPS * 2);
-            self.keep_for(id, least_bytes / account.restoring * job.restoring);
+            self.keep_for(
+                id,
+                least_bytes / losers.iter().filter(|it| it.0 == tenant).count() as u64,
+            );
             let bound_bytes = self.pinned(id).bytes + most_bytes;
             self.jobs.entry(id).and_modify(|job| job.bound_bytes = bound_bytes);
         }
