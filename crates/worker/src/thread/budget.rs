@@ -3,7 +3,7 @@
 //! Invariant: when a thread asks, and for how much, depends only on its own history. What the node
 //! answers, and which spare extent was at hand, go through the log.
 
-use super::{Outcome, Stop, Thread, ready};
+use super::{Next, Outcome, Stop, Thread, ready};
 use serde::{Deserialize, Serialize};
 use std::{mem, ops::Range};
 use tidewater_model::units::Size;
@@ -72,7 +72,9 @@ impl Thread {
             if asked == wanted {
                 self.retry_without_cache()?;
             }
-            let answer = ready(self.io.try_memory(asked, asked == wanted, fx))?;
+            // A thread that exits can deliver its files from where they are.
+            let is_essential = asked == wanted && !matches!(self.state.next, Next::Exit(_));
+            let answer = ready(self.io.try_memory(asked, is_essential, fx))?;
             self.state.budget.asking_exactly = answer.is_err() && asked > wanted;
             match answer {
                 Ok(()) => self.set_charge(asked),
