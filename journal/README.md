@@ -153,6 +153,12 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A cluster of one machine never checkpointed again once it had known a second](bugs/single-machine-never-again.md)
 - [A controller that slept for two weeks deleted every ended job as it woke](bugs/sleeping-controller-forgets-jobs.md)
 - [A controller took itself for one more controller](bugs/controller-is-its-own-peer.md)
+- [A coupled job that had been parted was never brought together](bugs/parted-job-stays-parted.md)
+- [A coupled job was suspended for a small excess, and got no CPU](bugs/suspended-job-gets-no-cpu.md)
+- [Pacing left cores idle between checkpoints](bugs/checkpoints-eat-paced-shares.md)
+- [Short children were put on one node while others had none](bugs/children-are-heaped-up.md)
+- [The judge of shares left out recoveries, and believed charges from any time](bugs/judges-left-time-out.md)
+- [Threads on full nodes never changed places](bugs/full-nodes-never-swap-threads.md)
 - [A coupled job that was ending never replaced a lost copy](bugs/ending-job-keeps-one-copy.md)
 - [A crash lost files that fitted in no checkpoint](bugs/crash-loses-files-that-fit-in-no-checkpoint.md)
 - [A crash made a pthread repeat all its short sleeps](bugs/pthread-repeats-its-sleeps.md)

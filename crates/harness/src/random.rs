@@ -226,22 +226,40 @@ mod tests {
         assert_eq!(played.error.unwrap(), played.figures.net.net_error.unwrap());
     }
 
-    /// Seeds 0, 1, 3, 5, 7, 13, 18 and 20 miss. `cargo xtask random SEED --explain` shows one.
-    #[test]
-    #[ignore = "expected to fail"]
-    fn known_issue_every_random_load_is_shared_fairly() {
+    /// The seeds below 21 that miss P4, each with an error that it may not pass. `cargo xtask random SEED --explain` shows one.
+    const CEILINGS: [(u64, f64); 8] =
+        [(1, 0.55), (3, 0.13), (5, 0.13), (6, 0.15), (12, 0.13), (13, 0.13), (18, 0.15), (20, 0.7)];
+
+    fn assert_errors_are_within(ceilings: &[(u64, f64)]) {
         let args = Args::default();
         let hardware =
             model::hardware(&places::scenarios().join("hardware/machines.toml")).unwrap();
-        let is_missed = |&seed: &u64| !play(seed, &args, &hardware).unwrap().is_fair();
-        let misses = Vec::from_iter((0..21).filter(is_missed));
-        assert!(misses.is_empty(), "P4 was missed with the seeds {misses:?}");
+        let excess = |seed: u64| {
+            let error = play(seed, &args, &hardware).unwrap().error.unwrap();
+            let ceiling = ceilings.iter().find(|it| it.0 == seed).map_or(ALLOWED_ERROR, |it| it.1);
+            (error > ceiling).then_some((seed, error))
+        };
+        let misses = thread::scope(|scope| {
+            let plays = Vec::from_iter((0..21).map(|seed| scope.spawn(move || excess(seed))));
+            Vec::from_iter(plays.into_iter().filter_map(|play| play.join().unwrap()))
+        });
+        assert!(misses.is_empty(), "these seeds had these errors: {misses:.3?}");
     }
 
-    /// It is 16% out on real processes too. Large threads are slow to reach a node that is back from a crash.
+    #[test]
+    fn no_known_miss_grows_and_no_other_seed_begins_to_miss() {
+        assert_errors_are_within(&CEILINGS);
+    }
+
     #[test]
     #[ignore = "expected to fail"]
-    fn known_issue_shares_are_kept_while_nodes_with_slow_links_crash_and_return() {
+    fn known_issue_every_random_load_is_shared_fairly() {
+        assert_errors_are_within(&[]);
+    }
+
+    /// Large threads are slow to reach a node that is back from a crash.
+    #[test]
+    fn shares_are_kept_while_nodes_with_slow_links_crash_and_return() {
         let fit = Some("6,8".parse().unwrap());
         let args = Args { fit, ..Args::default() };
         let hardware =

@@ -4,9 +4,7 @@
 the first node. One of weight 2 then starts two like them. They are due 1 and 2 CPUs, which they would have if they changed nodes.
 The memory is only 70% full, and one thread could go by way of the disk to make room.
 
-Instead nothing moves, and the tenants get 2 and 1 CPUs for good. In the control the threads hold 1 MiB."""
-# Expected to fail.
-# Runs alone.
+With no move, the tenants would get 2 and 1 CPUs for good. In the control the threads hold 1 MiB."""
 from share_rig import *
 
 with Shared([2, 1], {"light": 1, "heavy": 2}, memory="1GiB") as cluster:

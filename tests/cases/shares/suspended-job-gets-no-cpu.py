@@ -4,10 +4,8 @@
 barriers. The second then starts four busy threads of 200 MiB, and not all eight fit. Each tenant is due 1 CPU. The four ranks
 and two of the threads, half on each node, take 800 MiB of each, and would give both tenants that.
 
-Instead the first tenant's job is suspended whole, and stays on disk for as long as the other runs, with over half of the memory free.
-It gets no CPU and no memory. In the control its threads never meet, so that only some of them are suspended."""
-# Expected to fail.
-# Runs alone.
+If the first job were suspended whole, it would stay on disk for as long as the other runs, with over half of the memory free.
+In the control its threads never meet, so that only some of them are suspended."""
 from share_rig import *
 
 with Shared([1, 1], {"first": 1, "second": 1}, memory="1GiB") as cluster:

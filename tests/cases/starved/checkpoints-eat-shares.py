@@ -3,6 +3,7 @@
 # Needs root.
 """Tenants must get their shares on nodes that offer all their cores, where the nodes' own work takes from the workers.
 One tenant here keeps rewriting its memory, and is checkpointed often. The nodes' work on that counts as its service, as far as the kernel saw them run.
+The other's workers must have its whole share.
 A miss is steady, so a part of a minute shows it. It needs four idle cores."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
 from kernel_shares import *
@@ -22,5 +23,5 @@ with cluster:
     got = mean_cpus(cluster, jobs, SECONDS)
     charged = {it: (total_s - charged_before_s[it]) / SECONDS for it, total_s in charged_s().items()}
     own = (nodes_s() - before_s) / SECONDS
-    verdict(sum(charged.values()) <= 1.05 * own and all(abs(got[it] + charged[it] - 1) <= 0.1 for it in jobs),
+    verdict(sum(charged.values()) <= 1.05 * own and abs(got["spinner"] - 1) <= 0.1 and all(abs(got[it] + charged[it] - 1) <= 0.1 for it in jobs),
             "; ".join(f"{it} got {got[it]:.2f} + {charged[it]:.2f} of 1 CPU" for it in jobs) + f"; the nodes used {own:.2f}")

@@ -83,6 +83,7 @@ impl State {
             }
         }
         self.planner.planner = Some(planner);
+        plan.by_disk.into_iter().for_each(|key| self.send_by_disk(key));
         self.next_plan = self.next_plan.min(plan.next);
         self.poke_to_heartbeat
             .extend(plan.poke.into_iter().chain(take(&mut self.planner.unadvised)));

@@ -1,7 +1,7 @@
 //! P4, judged against the capacity and the demand that were measured in the same run.
 //!
 //! Invariant: every tenant is judged in every window, for too much as for too little, and no time
-//! is left out but what the ledger leaves out.
+//! is left out.
 
 use super::{delays::percentile, ledger::Ledger};
 use crate::trace::{Outcome, Span, Trace};

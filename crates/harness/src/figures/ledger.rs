@@ -6,6 +6,9 @@
 use super::measured::Step;
 use crate::trace::{Sample, Span, Trace};
 
+/// Charges are compared with the nodes' CPU time from this long before until this long after, since reports are late.
+const CHARGES_LAG_S: f64 = 3.0;
+
 pub struct Ledger {
     times: Vec<f64>,
     /// By time, then by tenant.
@@ -80,7 +83,6 @@ impl Ledger {
             let demands = trace.demands.iter().filter(|demand| demand.tenant == tenant);
             demands.map(|demand| demand.cpus).reduce(f64::max) == Some(0.0)
         }));
-        let believed = believed_part_of_charges(trace);
         Self::sum(trace, &[], |earlier, later| {
             let light_cpus = is_all_light.iter().enumerate().map(|(tenant, &is_all_light)| {
                 let served_s = later.served_s(tenant) - earlier.served_s(tenant);
@@ -90,6 +92,7 @@ impl Ledger {
                 (if is_all_light { served_s } else { seen_s }) / (later.at - earlier.at)
             });
             let mut step = Step::new(trace, earlier, later, light_cpus.collect());
+            let believed = believed_part_of_charges(trace, earlier, later);
             for (tenant, (from, until)) in
                 earlier.charged_s.iter().zip(&later.charged_s).enumerate()
             {
@@ -194,11 +197,12 @@ impl Ledger {
     }
 }
 
-/// Nodes cannot have worked for tenants for longer than the kernel saw their processes run.
-fn believed_part_of_charges(trace: &Trace) -> f64 {
-    let Some(last) = trace.samples.last() else { return 1.0 };
-    let charged_s: f64 = last.charged_s.iter().sum();
-    let seen_s = last.overhead.map_or(charged_s, |it| it.nodes_cpu_s);
+/// Nodes cannot have worked for tenants for longer than the kernel saw their processes run at about that time.
+fn believed_part_of_charges(trace: &Trace, earlier: &Sample, later: &Sample) -> f64 {
+    let [from, until] = [earlier.at - CHARGES_LAG_S, later.at + CHARGES_LAG_S];
+    let grown = |of: fn(&Sample) -> f64| of(trace.sample_at(until)) - of(trace.sample_at(from));
+    let charged_s = grown(|it| it.charged_s.iter().sum());
+    let seen_s = grown(|it| it.overhead.map_or(0.0, |it| it.nodes_cpu_s)).max(0.0);
     if charged_s > seen_s { seen_s / charged_s } else { 1.0 }
 }
 

@@ -129,7 +129,7 @@ impl Figures {
         let sent = trace.view_at(f64::INFINITY).sent();
         let work = work::work(trace);
         let measured = Ledger::measured(trace, &recoveries);
-        let unfair = fairness::worst(trace, &measured);
+        let unfair = fairness::worst(trace, &Ledger::measured(trace, &[]));
         let threads = trace.views.iter().map(|view| view.threads.iter().sum()).max().unwrap_or(0);
         let jobs =
             |test: fn(&Outcome) -> bool| trace.jobs.iter().filter(|it| test(&it.outcome)).count();

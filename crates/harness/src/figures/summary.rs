@@ -175,7 +175,7 @@ impl Figures {
         ];
         rows.extend(self.cost_rows().into_iter().filter(|_| self.costs.node_cpus.is_some()));
         for &seconds in &self.recovery_s {
-            rows.push(("recovery_s", shown(Some(seconds), 2), "left out of the shares".into()));
+            rows.push(("recovery_s", shown(Some(seconds), 2), "left out of share_error".into()));
         }
         rows
     }

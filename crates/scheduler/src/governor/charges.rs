@@ -105,6 +105,10 @@ impl Charges {
         self.accounts.get(&tenant).map_or(0.0, |account| account.charged.min(account.share))
     }
 
+    pub fn timed_cpus(&self) -> f64 {
+        self.accounts.values().map(|account| account.timed).sum()
+    }
+
     pub fn all_cpus(&self) -> f64 {
         self.accounts.values().map(|account| account.charged).sum()
     }

@@ -8,6 +8,8 @@ use tidewater_protocol::wire::control::Shortage;
 #[derive(Clone, Debug, Default)]
 pub struct Snapshot {
     pub now_s: f64,
+    /// What the usable nodes offer.
+    pub cpus: f64,
     /// All that the ledger may grant, and what it could now. That is negative if nodes have gone.
     pub pool_bytes: u64,
     pub free_bytes: i64,
@@ -44,6 +46,8 @@ pub struct Job {
     pub is_suspending: bool,
     /// None of its threads in memory wants a CPU.
     pub is_idle: bool,
+    /// How many of them have lately wanted one.
+    pub runnable: f64,
     /// What it has in memory, less what is being suspended.
     pub resident_bytes: u64,
     pub shortages: Vec<(usize, Shortage)>,

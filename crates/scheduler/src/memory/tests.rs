@@ -65,6 +65,21 @@ fn plan_after(snapshot: &Snapshot, seconds: f64) -> Plan {
 }
 
 #[test]
+fn a_coupled_job_a_little_beyond_its_share_stays_while_the_owner_can_use_its_cpus() {
+    let is_suspended = |owners_weight, runnable| {
+        let mut snapshot = Snapshot { cpus: 2.0, ..asking(full_cluster(owners_weight), 90) };
+        job(&mut snapshot, BORROWER).is_coupled = true;
+        let owner = job(&mut snapshot, OWNER);
+        (owner.resident_bytes, owner.runnable) = (MIB, runnable);
+        !plan_after(&snapshot, 10.0).suspend.is_empty()
+    };
+    assert_eq!(
+        [is_suspended(1.0, 1.0), is_suspended(1.0, 0.5), is_suspended(3.0, 2.0)],
+        [false, true, true]
+    );
+}
+
+#[test]
 fn an_owner_within_its_share_has_just_enough_suspended_on_its_own_node_at_once() {
     let plan = plan_after(&asking(full_cluster(1.0), 44), 0.0);
     let threads: u64 = plan.suspend.iter().map(|(_, threads)| threads).sum();

@@ -136,10 +136,25 @@ impl<'a> Claimant<'a> {
         (room.resident_bytes(victim.tenant) as f64 - self.fair_level * victim.weight) as u64
     }
 
+    /// A coupled job goes to disk whole. Where that would leave its tenant further below its share than it is now
+    /// beyond it, the job stays for as long as the claimant has the threads in memory to use its own share of CPU.
+    fn does_without(&self, room: &Room, victim: &Job) -> bool {
+        let share_cpus = self.snapshot.cpus * self.job.weight / (self.job.weight + victim.weight);
+        let is_unmeasured = self.clocks.short_for_s(self.id) < Some(2.0 * READING_S);
+        let can_run = is_unmeasured || self.job.runnable > (1.0 - TOLERANCE) * share_cpus;
+        let runs_whole = victim.is_coupled && !victim.is_idle && victim.wanted_bytes() == 0;
+        runs_whole
+            && 2 * self.excess_bytes(room, victim) < victim.resident_bytes
+            && !self.job.is_coupled
+            && self.job.resident_bytes > 0
+            && can_run
+    }
+
     pub fn ground(&self, room: &Room, group: &Group) -> Option<Ground> {
         let victim = Some(&self.snapshot.jobs[&group.job]).filter(|_| self.may_touch(group))?;
         let is_own_tenant = victim.tenant == self.job.tenant;
-        if !is_own_tenant && self.is_within_share && self.excess_bytes(room, victim) > 0 {
+        let is_owed = self.is_within_share && self.excess_bytes(room, victim) > 0;
+        if !is_own_tenant && is_owed && !self.does_without(room, victim) {
             return Some(Ground::Weight);
         }
         let is_blocked = !victim.shortages.is_empty();

@@ -1,7 +1,8 @@
 //! Steady loads whose threads lie where no weights could give every tenant its share.
 
 use crate::fairness::{assert_at_rest, assert_fair};
-use tidewater_fluid::{Habit, MB, Node, World};
+use tidewater_fluid::{Exchange, Habit, MB, Node, World};
+use tidewater_model::{NodeId, ThreadId, ThreadKey};
 
 fn cluster(cpus: &[f64], weights: &[f64]) -> World {
     World::new((0..).zip(cpus).map(|(id, &cpus)| Node::new(id, cpus, 4000 * MB)), weights)
@@ -105,4 +106,44 @@ fn a_borrower_that_was_once_made_good_still_grows_back_evenly() {
     }
     world.run(20.0);
     assert!(world.counts(borrower).iter().all(|&it| it >= 40), "\n{}", world.picture());
+}
+
+#[test]
+fn a_coupled_job_that_waits_for_links_is_brought_together() {
+    let mut world = cluster(&[4.0; 3], &[1.0, 1.0]);
+    world.submit(0, 60, MB, Habit::Busy);
+    let job = world.submit(1, 3, MB, Habit::Lockstep);
+    let exchange = Exchange { step_s: 0.01, bytes: 250e3, to_all: false };
+    world.jobs.get_mut(&job).unwrap().exchange = Some(exchange);
+    world.run(5.0);
+    let at = world.nodes_of(job)[0].0 as usize;
+    for other in [1, 2] {
+        let rank = world.nodes[at].workers.get_mut(&job).unwrap().threads.pop().unwrap();
+        world.admit_to((at + other) % 3, job, rank);
+    }
+    assert_settles("ranks that have been parted", &mut world, 30.0);
+}
+
+#[test]
+fn a_short_child_starts_where_the_last_one_has_finished() {
+    let mut world = cluster(&[1.0; 4], &[1.0]);
+    let job = world.submit(0, 1, MB, Habit::Spawning { children: 4, cpu_s: 0.05 });
+    world.run(10.0);
+    let child = |id| ThreadKey { job, thread: ThreadId(id) };
+    let workers = world.nodes.iter().filter_map(|node| node.workers.get(&job));
+    for thread in workers.flat_map(|it| &it.threads).filter(|it| it.id.rank().is_none()) {
+        world.planner.end(child(thread.id.0));
+    }
+    // They finish out of order, and no plan is made meanwhile.
+    let mut running = Vec::new();
+    for nth in 0..40 {
+        if running.len() == 4 {
+            let (key, node) = running.remove(nth as usize * 7 % 4);
+            world.planner.finish(key, node);
+        }
+        let node = world.planner.place_spawn(world.now, job, NodeId(0)).unwrap();
+        assert!(running.iter().all(|it| it.1 != node), "child {nth} joins {running:?}");
+        world.planner.locate(child((1 << 63) + nth), Some(node));
+        running.push((child((1 << 63) + nth), node));
+    }
 }

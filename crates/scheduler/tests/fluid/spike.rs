@@ -366,7 +366,10 @@ fn a_spike_that_ends_halfway_calls_off_its_moves() {
     story.run(4.0);
     story.end(spike);
     let shrink = story.world.issued.len();
-    story.run(1.0);
+    story.run(0.5);
+    let all = story.world.threads_moved[BORROWER] - moved;
+    assert!((100..500).contains(&all), "{all} threads moved, either way");
+    story.run(0.5);
     // Threads have already begun to go back, and those do not count.
     let back = Vec::from_iter(
         story.world.issued[shrink..].iter().filter(|it| it.order.job == story.borrower),

@@ -3,6 +3,7 @@
 //! Invariant: no plan is made from a report that does not show the last plan's orders, unless its node has
 //! fallen silent. Otherwise memory would be freed twice for one request, or be given out twice.
 
+mod detour;
 mod giving_way;
 mod remains;
 mod snapshot;
@@ -41,6 +42,7 @@ pub(super) struct Memory {
     lacks_room_since: BTreeMap<JobId, Duration>,
     /// See [`Snapshot::too_large_for_now`].
     too_large: Vec<(JobId, u64)>,
+    detour: Option<detour::Detour>,
 }
 
 impl State {
@@ -100,6 +102,7 @@ impl State {
         }
         let began = clock::now();
         self.ledger.expire(self.now);
+        self.follow_detour();
         if self.now >= self.memory.next_review {
             self.memory.next_review = self.now + REVIEW_EVERY;
             self.bring_jobs_back();

@@ -86,7 +86,9 @@ impl State {
             .filter(|it| it.1.shortages.len() + it.1.suspended.len() + it.1.stranded.len() > 0)
         {
             let is_unfit = |node: &Node| {
-                !self.could_run(node, id) || node.report.unfit_for.iter().any(|(it, _)| *it == id)
+                !self.could_run(node, id)
+                    || self.is_leaving_by_disk(id, node.member.id)
+                    || node.report.unfit_for.iter().any(|(it, _)| *it == id)
             };
             job.unfit =
                 (0..nodes.len()).filter(|&at| is_unfit(&self.nodes[&nodes[at].id])).collect();
@@ -141,6 +143,7 @@ impl State {
             is_open: node.is_usable() && is_heard && !self.shunned.contains_key(&id),
             has_orders: node.last_ordered >= node.heard_at,
         });
+        snapshot.cpus += f64::from(node.is_usable()) * node.member.spec.cpus;
         // A node's own reserve covers its first workers.
         let loads = || node.report.jobs.iter().filter(|it| it.threads > 0);
         let charged_bytes: u64 =
@@ -189,6 +192,7 @@ impl State {
         job.may_suspend &= can_be_saved;
         let is_idle = load.activity.runnable < IDLE_CPUS && load.restoring_threads == 0;
         job.is_idle &= is_idle;
+        job.runnable += load.activity.runnable;
         job.is_suspending |= load.suspending.threads > 0;
         if !is_heard {
             return;

@@ -93,6 +93,20 @@ fn the_nodes_work_for_a_tenant_is_its_service_as_far_as_the_kernel_saw_them_run(
 }
 
 #[test]
+fn charges_are_not_believed_for_what_nodes_did_at_another_time_or_unseen() {
+    for is_seen in [true, false] {
+        let mut trace = run();
+        starve(&mut trace, OWNER, 3.0, SPIKE);
+        for it in &mut trace.samples {
+            it.charged_s = vec![0.0, 3.0 * so_far_s(SPIKE, it.at)];
+            let nodes_cpu_s = 9.0 * it.at.min(20.0);
+            it.overhead = is_seen.then_some(Overhead { nodes_cpu_s, control_cpu_s: 0.0 });
+        }
+        assert_near(Figures::of(&trace).net.net_error, 0.5);
+    }
+}
+
+#[test]
 fn a_lapse_delays_the_net_handover() {
     let mut trace = with_a_light_tenant(1.0, SPIKE);
     starve(&mut trace, OWNER, 5.25, Span { from: 60.0, until: 60.1 });
@@ -123,11 +137,11 @@ fn no_time_is_left_out_after_a_fault() {
     });
     starve(&mut trace, OWNER, 6.0, during);
     let figures = Figures::of(&trace);
-    assert_near(figures.fair_error, 0.0);
     assert_near(figures.spike.share_s, 0.25);
     // It was due 3/4 of 7 CPUs for 4 s. The worst window is the first, with 26 s of 6 CPUs besides.
     assert_near(figures.net.net_error, 21.0 / (156.0 + 21.0));
     assert_near(figures.net.net_share_s, 24.25);
+    assert!(figures.failures(&trace).contains(&"P4 was broken: fair_error is 0.119".into()));
 }
 
 #[test]

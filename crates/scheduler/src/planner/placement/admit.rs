@@ -193,6 +193,12 @@ impl Layout {
             part if self.lots_at[at].iter().any(is_rigid) => 2.0 * part,
             part => part,
         };
+        // A contender can be repaid later for making way. A tenant that is due all it wants cannot.
+        let urgent = load.urgent + firm - load.firm;
+        let overload = match job.is_spread || tenant.will_contend() {
+            true => overload,
+            false => 0.4 * overload + 2.0 * ratio(urgent - site.cpus, urgent).max(0.0),
+        };
         let held_bytes = load.bytes - self.reclaimable_bytes(job.tenant, at);
         let fullness = (held_bytes + threads * each.bytes) / site.memory_bytes;
         let tightness = (fullness - USABLE_MEMORY).max(0.0);

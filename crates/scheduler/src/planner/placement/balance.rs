@@ -5,7 +5,7 @@
 
 use super::gaps::Gaps;
 use super::layout::{Layout, Load};
-use super::{least, payoff};
+use super::{least, payoff, redress};
 use crate::parameters::{
     CONFIRM_S, DEAD_BAND, MEMORY_S, MOVE_CPU_S, MOVE_CPU_S_PER_BYTE, PAYBACK_S, READING_S,
     TOLERANCE, USABLE_MEMORY, WIDTH, ratio, smooth,
@@ -101,7 +101,11 @@ pub fn relieve(layout: &mut Layout) {
         payoff::keep_what_pays(layout, job, first);
     }
     let reason = "the node's threads are due more of its CPUs than the other's are";
-    Scale::due(layout).level_out(layout, reason, |_| true);
+    let (due, first) = (Scale::due(layout), layout.each.len());
+    due.level_out(layout, reason, |_| true);
+    if due.band < DEAD_BAND {
+        redress::keep_if_harmless(layout, first);
+    }
 }
 
 impl Scale {

@@ -56,7 +56,9 @@ pub struct Load {
     pub due: f64,
     /// The CPUs that they are due now, and could not make up for on another node.
     pub firm: f64,
-    /// The part of that which belongs to jobs that have run for long.
+    /// The part of that which they could not make up for later either, since they are due nearly all that they want.
+    pub urgent: f64,
+    /// The part of it which belongs to jobs that have run for long.
     pub settled: f64,
     /// The CPUs that they could keep busy.
     pub demand: f64,
@@ -78,6 +80,7 @@ impl Load {
     pub fn add(&mut self, times: f64, other: &Self) {
         self.due += times * other.due;
         self.firm += times * other.firm;
+        self.urgent += times * other.urgent;
         self.settled += times * other.settled;
         self.demand += times * other.demand;
         self.free += times * other.free;
@@ -146,7 +149,7 @@ impl Layout {
     }
 
     /// A job's threads are firm as far as its tenant cannot use other nodes instead: because they are
-    /// coupled, or run at nearly full speed already.
+    /// coupled, are awaited by their parents, or run at nearly full speed already.
     pub(super) fn load_of_one(&self, lot: &Lot) -> Load {
         let job = &self.survey.jobs[lot.job];
         let tenant = &self.survey.tenants[job.tenant];
@@ -158,12 +161,13 @@ impl Layout {
         if lot.is_passing || job.is_spread {
             return load;
         }
-        let is_firm = job.rigid || tenant.peak.is_some();
-        let firm_part = if is_firm { 1.0 } else { (2.0 * pace - 1.0).max(0.0) };
+        let is_firm = job.rigid || job.fleeting || tenant.peak.is_some();
+        let urgent_part = (2.0 * pace - 1.0).max(0.0);
+        let firm_part = if is_firm { 1.0 } else { urgent_part };
         let firm = lot.demand.max(job.waking_demand) * pace * firm_part;
         let due = self.survey.due(lot);
         let settled = if job.age_s > MEMORY_S && !job.pinned { firm.min(due) } else { 0.0 };
-        Load { due, firm, settled, ..load }
+        Load { due, firm, urgent: firm * urgent_part, settled, ..load }
     }
 
     /// Adds so many new threads like a lot's to a site.
@@ -174,6 +178,12 @@ impl Layout {
             Some(&admitted) => self.grow(admitted, threads as i64),
             None => _ = self.push(*each, Lot { from: at, at, threads, ..like.clone() }),
         }
+    }
+
+    /// One thread like a lot's wants no more of a site's CPU, though it still has its memory.
+    pub fn release_cpu(&mut self, like: &Lot, at: usize) {
+        let cpu = Load { bytes: 0.0, ..self.load_of_one(like) };
+        self.loads[at].add(-1.0, &cpu);
     }
 
     fn push(&mut self, each: Load, lot: Lot) -> usize {

@@ -7,11 +7,15 @@ use super::layout::{Layout, Move};
 use super::service::Service;
 use super::{payoff, remedy};
 use crate::parameters::{CONFIRM_S, HORIZON_S, MEMORY_S, READING_S, TOLERANCE, ratio, smooth};
+use crate::planner::survey::Work;
 use std::collections::BTreeMap;
+use tidewater_model::ThreadKey;
 
 const SEARCH_EVERY_S: f64 = 0.5;
 /// The part of its share by which a tenant must be off, and by which a move must help.
 const BAND: f64 = TOLERANCE / 3.0;
+/// To save a thread twice and restore it costs about as much as so many moves.
+const MOVES_BY_DISK: f64 = 3.0;
 
 #[derive(Debug, Default)]
 pub struct Redress {
@@ -44,10 +48,11 @@ impl Treatment {
 }
 
 impl Redress {
-    pub fn apply(&mut self, layout: &mut Layout, elapsed_s: f64) {
+    /// Returns a thread that must leave by way of the disk, if only that would help.
+    pub fn apply(&mut self, layout: &mut Layout, elapsed_s: f64) -> Option<ThreadKey> {
         self.waited_s += elapsed_s;
         if self.waited_s < SEARCH_EVERY_S {
-            return;
+            return None;
         }
         let elapsed_s = std::mem::take(&mut self.waited_s);
         let steps = self.search(layout);
@@ -68,16 +73,24 @@ impl Redress {
         let runs = (1..=steps.len()).rev().map(|count| steps[..count].iter());
         let mut runs = runs.map(|run| Vec::from_iter(run.flat_map(|it| it.moves.clone())));
         let is_overdue = |moves: &Vec<Move>| {
+            let times = if steps[0].is_by_disk { MOVES_BY_DISK } else { 1.0 };
             by_job(layout, moves).into_iter().all(|(job, moves)| {
                 let patience_cpu_s = READING_S * gains[job];
-                layout.survey.jobs[job].forgone_cpu_s >= patience_cpu_s + cost_cpu_s(layout, &moves)
+                layout.survey.jobs[job].forgone_cpu_s
+                    >= patience_cpu_s + times * cost_cpu_s(layout, &moves)
             })
         };
-        for it in runs.find(is_overdue).unwrap_or_default() {
-            layout.make(&it);
+        let moves = runs.find(is_overdue)?;
+        for it in &moves {
             let job = &mut layout.survey.jobs[layout.survey.lots[it.lot].job];
             (job.forgone_cpu_s, job.is_redressed) = (0.0, true);
         }
+        if steps[0].is_by_disk {
+            let lot = &layout.survey.lots[moves[0].lot];
+            return Some(ThreadKey { job: layout.survey.jobs[lot.job].id, thread: lot.thread? });
+        }
+        moves.iter().for_each(|it| layout.make(it));
+        None
     }
 
     /// Every step that this returns gains something.
@@ -85,7 +98,10 @@ impl Redress {
         let tenants = &layout.survey.tenants;
         let is_wronged =
             |&at: &usize| tenants[at].entitled > 0.0 && tenants[at].treatment.is_unfair();
-        let wronged = Vec::from_iter((0..tenants.len()).filter(is_wronged));
+        // Their readings do not show what they would use.
+        let is_parted = |job: &&Work| layout.survey.gathered_speed_up(job) > 1.0 + TOLERANCE / 2.0;
+        let parted = layout.survey.jobs.iter().filter(is_parted).map(|job| job.tenant);
+        let wronged = Vec::from_iter((0..tenants.len()).filter(is_wronged).chain(parted));
         if wronged.is_empty() || !tenants.iter().any(|tenant| tenant.contends()) {
             return Vec::new();
         }
@@ -106,21 +122,30 @@ impl Redress {
     }
 }
 
-/// Applies a rule. Jobs that have been redressed stay where they are, unless tenants would gain by it.
+/// Applies a rule. Jobs that have been redressed stay where they are if tenants would otherwise lose by it.
 pub fn without_undoing(layout: &mut Layout, rule: impl Fn(&mut Layout)) {
     let first = layout.each.len();
     rule(layout);
-    if !(first..layout.each.len()).any(|lot| layout.job_of(lot).is_redressed) {
-        return;
+    let moves_redressed = (first..layout.each.len()).any(|lot| layout.job_of(lot).is_redressed);
+    if moves_redressed && !keep_if_harmless(layout, first) {
+        layout.holds_redressed = true;
+        rule(layout);
+        layout.holds_redressed = false;
+    }
+}
+
+/// Takes back the moves since there were so many lots, if tenants would lack more for them. Returns whether they stand.
+pub fn keep_if_harmless(layout: &mut Layout, lots: usize) -> bool {
+    if layout.each.len() == lots {
+        return true;
     }
     let after_cpus = Service::of(layout).lacking_cpus;
-    let moves = layout.take_back_to(first);
-    if after_cpus + 1e-3 < (1.0 - TOLERANCE) * Service::of(layout).lacking_cpus {
-        return moves.iter().for_each(|it| layout.make(it));
+    let moves = layout.take_back_to(lots);
+    let is_harmless = after_cpus <= Service::of(layout).lacking_cpus + 1e-3;
+    if is_harmless {
+        moves.iter().for_each(|it| layout.make(it));
     }
-    layout.holds_redressed = true;
-    rule(layout);
-    layout.holds_redressed = false;
+    is_harmless
 }
 
 fn by_job(layout: &Layout, moves: &[Move]) -> BTreeMap<usize, Vec<Move>> {
@@ -139,5 +164,5 @@ fn cost_cpu_s(layout: &Layout, moves: &[Move]) -> f64 {
     } else {
         moves.iter().map(|it| remedy::cost_cpu_s(layout, it)).sum()
     };
-    cpu_s * job.restlessness()
+    cpu_s * job.restlessness().sqrt()
 }

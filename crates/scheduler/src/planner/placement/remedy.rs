@@ -16,17 +16,20 @@ const STEP_VISITS: usize = 150_000;
 /// So many of the best single moves are tried with a second.
 const FIRST_MOVES: usize = 4;
 
-/// One or two moves, and what they and all the steps before them gain.
+/// A few moves, and what they and all the steps before them gain.
 pub struct Step {
     pub moves: Vec<Move>,
     pub gain_cpus: f64,
+    /// It is the only step, and its one thread has no room until another has taken its place.
+    pub is_by_disk: bool,
 }
 
 struct Trial {
     moves: Vec<Move>,
     score: f64,
-    /// The first move has no room before the second has been made.
-    is_blocked: bool,
+    /// So many of the first moves have no room before the others have been made.
+    blocked: usize,
+    is_by_disk: bool,
 }
 
 struct Search<'a> {
@@ -43,13 +46,20 @@ pub fn search(layout: &mut Layout, tenant: usize, turn: usize, least_cpus: f64) 
     let lacking_cpus = service.lacking_cpus;
     let (mut search, mut steps) = (Search { layout, tenant, turn, visits: 0 }, Vec::new());
     while steps.len() < MOST_STEPS && service.lacking_cpus >= least_cpus {
-        let Some(mut best) = search.step(&service, score(&service) - least_cpus) else { break };
+        let Some(mut best) = search.step(&service, score(&service) - least_cpus, steps.is_empty())
+        else {
+            break;
+        };
         best.moves.iter().for_each(|it| search.layout.make(it));
         service = Service::of(search.layout);
         // A later search finds it again, once there is room.
-        best.moves.drain(..usize::from(best.is_blocked));
-        steps.push(Step { moves: best.moves, gain_cpus: lacking_cpus - service.lacking_cpus });
-        if best.is_blocked {
+        best.moves.drain(..best.blocked);
+        steps.push(Step {
+            moves: best.moves,
+            gain_cpus: lacking_cpus - service.lacking_cpus,
+            is_by_disk: best.is_by_disk,
+        });
+        if best.blocked > 0 {
             break;
         }
     }
@@ -70,7 +80,8 @@ fn score(service: &Service) -> f64 {
 }
 
 impl Search<'_> {
-    fn step(&mut self, service: &Service, to_beat: f64) -> Option<Trial> {
+    fn step(&mut self, service: &Service, to_beat: f64, is_first: bool) -> Option<Trial> {
+        let is_missed = service.shortfalls.iter().any(|&part| part > TOLERANCE);
         let (lots, sites) = (self.lots(service), self.destinations(service));
         self.visits = 0;
         let mut singles = Vec::new();
@@ -81,41 +92,49 @@ impl Search<'_> {
             if self.visits > STEP_VISITS {
                 break;
             }
-            for it in self.moves(lot, to) {
-                let is_blocked = self.layout.spare_room(lot, to) < it.threads;
-                singles.push(self.try_out(vec![it], is_blocked));
+            for moves in self.shifts(lot, to, 0.0) {
+                let blocked = if self.has_room(&moves) { 0 } else { moves.len() };
+                singles.push(self.try_out(moves, blocked));
             }
         }
         singles.sort_by(|a, b| a.score.total_cmp(&b.score));
-        if let Some(at) = singles.iter().position(|it| !it.is_blocked && it.score < to_beat) {
+        if let Some(at) = singles.iter().position(|it| it.blocked == 0 && it.score < to_beat) {
             return Some(singles.swap_remove(at));
         }
         let firsts = singles.iter().take(FIRST_MOVES);
         let pairs = firsts.flat_map(|first| self.pairs(first, &sites));
-        pairs.filter(|it| it.score < to_beat).min_by(|a, b| a.score.total_cmp(&b.score))
+        let will_do = |it: &Trial| match it.is_by_disk {
+            true => is_first && it.score < to_beat.min(score(service) / 2.0) && is_missed,
+            false => it.score < to_beat,
+        };
+        pairs
+            .filter(will_do)
+            .min_by(|a, b| a.is_by_disk.cmp(&b.is_by_disk).then(a.score.total_cmp(&b.score)))
     }
 
     fn pairs(&mut self, first: &Trial, sites: &[usize]) -> Vec<Trial> {
         let (one, mut trials) = (first.moves[0], Vec::new());
         let from = self.layout.survey.lots[one.lot].at;
-        let bytes = |layout: &Layout, it: &Move| it.threads as f64 * layout.each[it.lot].bytes;
-        let excess_bytes = self.layout.loads[one.to].bytes + bytes(self.layout, &one)
+        let excess_bytes = self.layout.loads[one.to].bytes + self.bytes(&first.moves)
             - USABLE_MEMORY * self.layout.survey.sites[one.to].memory_bytes;
         // Then threads that are leaving will make the room.
-        if first.is_blocked && excess_bytes <= 0.0 {
+        if first.blocked > 0 && excess_bytes <= 0.0 {
             return trials;
         }
         let others = sites.iter().copied().filter(|&to| to != from).take(FIRST_MOVES);
         for to in std::iter::once(from).chain(others) {
             for lot in self.movable(one.to) {
-                let mut moves = self.moves(lot, to);
-                let enough = ratio(excess_bytes, self.layout.each[lot].bytes).ceil() as u64;
-                moves.iter_mut().for_each(|it| it.threads = it.threads.max(enough));
-                moves.dedup_by_key(|it| it.threads);
-                moves.retain(|it| self.layout.spare_room(lot, to) >= it.threads);
-                for two in moves {
-                    if self.visits <= 2 * STEP_VISITS && bytes(self.layout, &two) >= excess_bytes {
-                        trials.push(self.try_out(vec![one, two], first.is_blocked));
+                for second in self.shifts(lot, to, excess_bytes) {
+                    let is_first = |it: &Move| first.moves.iter().any(|one| one.lot == it.lot);
+                    let is_by_disk = !self.has_room(&second);
+                    if self.visits <= 2 * STEP_VISITS
+                        && !second.iter().any(is_first)
+                        && self.bytes(&second) >= excess_bytes
+                        && (!is_by_disk || (to == from && self.can_change_places(first, &second)))
+                    {
+                        let trial =
+                            self.try_out([&first.moves[..], &second].concat(), first.blocked);
+                        trials.push(Trial { is_by_disk, ..trial });
                     }
                 }
             }
@@ -123,7 +142,29 @@ impl Search<'_> {
         trials
     }
 
-    fn try_out(&mut self, moves: Vec<Move>, is_blocked: bool) -> Trial {
+    /// Whether the second is one large thread that could wait on disk until the first has made room for it.
+    fn can_change_places(&self, first: &Trial, second: &[Move]) -> bool {
+        let (layout, &[Move { lot, to, .. }]) = (&*self.layout, second) else { return false };
+        let (load, site) = (&layout.loads[to], &layout.survey.sites[to]);
+        let bytes = load.bytes - self.bytes(&first.moves) + self.bytes(second);
+        first.blocked == 1
+            && layout.survey.lots[lot].thread.is_some()
+            && !layout.job_of(lot).coupled
+            && load.leaving_bytes < 1.0
+            && !site.is_cramped
+            && bytes <= USABLE_MEMORY * site.memory_bytes
+    }
+
+    fn bytes(&self, moves: &[Move]) -> f64 {
+        moves.iter().map(|it| it.threads as f64 * self.layout.each[it.lot].bytes).sum()
+    }
+
+    fn has_room(&self, shift: &[Move]) -> bool {
+        let lots = Vec::from_iter(shift.iter().map(|it| (it.lot, it.threads)));
+        self.layout.has_room(&lots, shift[0].to, USABLE_MEMORY)
+    }
+
+    fn try_out(&mut self, moves: Vec<Move>, blocked: usize) -> Trial {
         let (first, layout) = (self.layout.each.len(), &mut *self.layout);
         let price = |it: &Move| cost_cpu_s(layout, it) * layout.job_of(it.lot).restlessness();
         let price_cpus = moves.iter().map(price).sum::<f64>() / HORIZON_S;
@@ -131,18 +172,44 @@ impl Search<'_> {
         let service = Service::of(layout);
         layout.take_back_to(first);
         self.visits += service.visits;
-        Trial { moves, score: score(&service) + price_cpus, is_blocked }
+        Trial { moves, score: score(&service) + price_cpus, blocked, is_by_disk: false }
     }
 
-    /// One thread of a lot, and as many as would fill the site or leave half. They may lack only memory.
-    fn moves(&self, index: usize, to: usize) -> Vec<Move> {
-        let (layout, lot) = (&*self.layout, &self.layout.survey.lots[index]);
-        let is_open = to != lot.at && layout.is_at_home(layout.job_of(index).tenant, to);
-        let most = u64::from(is_open) * layout.places(lot, to);
+    /// The ways to send a lot's job to a site: the fewest threads that hold so many bytes, as many as would
+    /// fill the site or leave half, and of a coupled job all that are on the lot's node, or anywhere. They may lack only memory.
+    fn shifts(&self, index: usize, to: usize, least_bytes: f64) -> Vec<Vec<Move>> {
+        let (layout, lots) = (&*self.layout, &self.layout.survey.lots);
+        let (lot, job) = (&lots[index], layout.job_of(index));
+        if to == lot.at || !layout.is_at_home(job.tenant, to) {
+            return Vec::new();
+        }
+        let of = |lot: usize, threads: u64| Move { lot, to, threads, reason: REASON };
         let filling = ratio(layout.survey.sites[to].cpus, lot.demand).ceil() as u64;
         let many = Some(filling.min(lot.threads / 2)).filter(|&many| many > 1);
-        let counts = std::iter::once(1).chain(many).filter(|&threads| threads <= most);
-        counts.map(|threads| Move { lot: index, to, threads, reason: REASON }).collect()
+        let is_fellow = |&it: &usize| it != index && lots[it].job == lot.job && layout.may_move(it);
+        let (mut fewest, mut lacking_bytes) = (Vec::new(), least_bytes);
+        for it in std::iter::once(index).chain(layout.staying(lot.at).filter(is_fellow)) {
+            let threads = ratio(lacking_bytes, layout.each[it].bytes).ceil() as u64;
+            fewest.push(of(it, threads.clamp(1, lots[it].threads)));
+            lacking_bytes = least_bytes - self.bytes(&fewest);
+            if lacking_bytes <= 0.0 {
+                break;
+            }
+        }
+        let mut shifts = vec![fewest];
+        shifts.extend(many.map(|threads| vec![of(index, threads)]));
+        if job.coupled && !job.is_dense() {
+            let own = layout.lots_of[job.tenant].iter().copied();
+            let own = own
+                .filter(|&it| lots[it].job == lot.job && lots[it].at != to && layout.may_move(it));
+            let all = own.map(|it| of(it, lots[it].threads));
+            shifts.push(all.clone().filter(|it| lots[it.lot].at == lot.at).collect());
+            shifts.extend((layout.survey.gathered_speed_up(job) > 1.0).then(|| all.collect()));
+        }
+        let threads = |shift: &[Move]| shift.iter().map(|it| it.threads).sum::<u64>();
+        shifts.dedup_by_key(|shift| threads(shift));
+        shifts.retain(|shift| (1..=layout.places(lot, to)).contains(&threads(shift)));
+        shifts
     }
 
     /// The lots on a site that may move, with one standing for any that are alike.
@@ -154,9 +221,9 @@ impl Search<'_> {
             let keeps_together =
                 job.is_unmeasured || job.is_exclusive || (job.coupled && !job.is_paced());
             let is_asleep = job.demand < TOLERANCE / 10.0;
-            layout.may_move(lot)
-                && !(job.young || job.is_disturbed)
-                && (is_asleep || !keeps_together)
+            // A few free threads want what they did before, and other rules may never leave them alone.
+            let is_unsure = job.young || (job.is_disturbed && (job.coupled || job.is_dense()));
+            layout.may_move(lot) && !is_unsure && (is_asleep || !keeps_together)
         };
         let mut lots = Vec::from_iter(layout.staying(site).filter(may_move));
         lots.dedup_by(|a, b| {

@@ -6,6 +6,7 @@
 
 use super::{Layout, payoff::SPLIT_LOSS};
 use crate::parameters::{TOLERANCE, ratio};
+use crate::planner::survey::{Lot, Survey};
 
 /// What a tenant lacks counts once for each of these parts of its share that it is below. So a deep
 /// shortfall is worse than several slight ones, and CPU that only a glutted tenant can use is lost too.
@@ -49,7 +50,11 @@ struct Flow<'a> {
 impl Service {
     pub fn of(layout: &Layout) -> Self {
         let survey = &layout.survey;
-        let claims = Vec::from_iter((0..survey.lots.len()).map(|lot| claim(layout, lot)));
+        let speed_ups = Vec::from_iter(survey.jobs.iter().map(|job| survey.gathered_speed_up(job)));
+        let are_whole = are_whole(layout);
+        let speed_up = |job: usize| if are_whole[job] { speed_ups[job] } else { 1.0 };
+        let claims = survey.lots.iter().map(|lot| claim(survey, lot, speed_up(lot.job)));
+        let claims = Vec::from_iter(claims);
         let lots = || survey.lots.iter().zip(&claims).filter(|(lot, _)| lot.threads > 0);
         let firm = || lots().filter(|(_, (turn, _))| matches!(turn, Turn::First | Turn::Second));
 
@@ -62,7 +67,8 @@ impl Service {
         };
         let mut paces = vec![1.0_f64; survey.jobs.len()];
         for (lot, &(turn, _)) in firm() {
-            let is_parted = survey.jobs[lot.job].nodes == 1 && lot.at != lot.from;
+            let job = &survey.jobs[lot.job];
+            let is_parted = job.nodes == 1 && job.coupled && !are_whole[lot.job];
             let most = 1.0 - f64::from(is_parted) * SPLIT_LOSS;
             paces[lot.job] = paces[lot.job].min(part(lot.at, turn)).min(most);
         }
@@ -75,7 +81,10 @@ impl Service {
         for (lot, &(turn, cpus)) in lots() {
             match turn {
                 Turn::Passing => passing_cpus += cpus,
-                _ => due[survey.jobs[lot.job].tenant] += cpus,
+                _ => {
+                    due[survey.jobs[lot.job].tenant] +=
+                        cpus * speed_ups[lot.job] / speed_up(lot.job)
+                }
             }
         }
         for (lot, &(turn, cpus)) in firm() {
@@ -103,17 +112,27 @@ impl Service {
     }
 }
 
+/// For each job, whether all its threads are on one site or bound for it.
+fn are_whole(layout: &Layout) -> Vec<bool> {
+    let mut jobs = vec![(None, true); layout.survey.jobs.len()];
+    for lot in layout.survey.lots.iter().filter(|lot| lot.threads > 0) {
+        let (site, is_whole) = &mut jobs[lot.job];
+        *is_whole &= *site.get_or_insert(lot.at) == lot.at;
+    }
+    jobs.into_iter().map(|(_, is_whole)| is_whole).collect()
+}
+
 /// When a lot is served, and its part of its tenant's share.
-fn claim(layout: &Layout, index: usize) -> (Turn, f64) {
-    let (lot, job) = (&layout.survey.lots[index], layout.job_of(index));
-    let tenant = &layout.survey.tenants[job.tenant];
+fn claim(survey: &Survey, lot: &Lot, speed_up: f64) -> (Turn, f64) {
+    let job = &survey.jobs[lot.job];
+    let tenant = &survey.tenants[job.tenant];
     let turn = match () {
         _ if lot.is_passing => Turn::Passing,
         _ if tenant.entitled >= tenant.demand - NOTHING => Turn::First,
         _ if job.is_paced() => Turn::Second,
         _ => Turn::Flexible,
     };
-    (turn, lot.threads as f64 * lot.demand * ratio(tenant.entitled, tenant.demand))
+    (turn, speed_up * lot.threads as f64 * lot.demand * ratio(tenant.entitled, tenant.demand))
 }
 
 impl<'a> Flow<'a> {

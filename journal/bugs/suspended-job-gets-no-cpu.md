@@ -1,0 +1,17 @@
+# A coupled job was suspended for a small excess, and got no CPU
+
+**How it showed.** Four ranks of 300 MiB were put on disk for a rival's threads of 200 MiB. They stayed there, with over half of the memory free.
+
+**Found by.** An independent tester of fair share.
+
+**Cause.** A claim by weight may take a tenant's excess, but a coupled job goes to disk whole. It then cannot come back, because all of it is more than its share.
+
+**Fix.** Such a job is spared if suspending it would leave its tenant further from its share than it is, for as long as the claimant has enough threads running to use its share of CPU. The
+claimant's own threads then take turns. One whose threads stand idle without the rest gets its memory as before.
+
+**Test.** `tests/cases/shares/suspended-job-gets-no-cpu.py`.
+
+**Cost.** Beside such a job an owner can have less than its share of memory, and otherwise waits 3 s longer for it.
+
+**What is left.** Two coupled jobs that do not fit together take no turns, and neither does one that comes second. P4 would need turns of under 6 s, and a swap takes about as long. Letting the
+job on disk displace part of its rival was not built: by reading, the two would swap for ever if that rival's threads wait for one another.
