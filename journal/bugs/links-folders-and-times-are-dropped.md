@@ -10,4 +10,4 @@
 
 **Test.** `tests/cases/files/links-folders-and-times-are-dropped.py`.
 
-**Cost.** Each file takes one more record. Times are by the cluster's clock. A fetched link may lead anywhere, as one from `tar` may. Publishing still leaves out all three, with a notice for links, and folders' times are not kept.
+**Cost.** Each file takes one more record. Times are by the cluster's clock. A fetched link could lead anywhere, which [bred more bugs](fetched-link-sends-a-private-file.md). Publishing still leaves out all three, with a notice for links, and folders' times are not kept.

@@ -1,22 +1,22 @@
 //! Copies a job's files to this machine.
 //!
 //! Invariants: a local file is replaced only if the user asked for that, and then only by a whole one.
-//! No link inside the output folder is followed. A file that cannot be copied costs no other.
+//! No link inside the output folder is followed, and no link replaces an ordinary file. A file that cannot be copied costs no other.
 //! Nothing gets a permission that the user's umask withholds, or a set-id bit.
 //! A fetch succeeds only once every file, and the name that leads to it, is safe on the disk.
 
-use crate::fetched_links::{self, Renames};
+use crate::fetched_links::{Links, Target};
 use crate::own_folders::OwnFolders;
 use crate::show;
 use anyhow::{Context, Result, ensure};
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::fs::{self, File, Permissions};
 use std::io::{self, BufRead, BufReader, ErrorKind};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 use tempfile::TempPath;
-use tidewater_client::{Client, Error};
+use tidewater_client::{Client, Error, InputPaths, path_from};
 use tidewater_model::JobRef;
 use tidewater_model::api::{JobInfo, OutputFile};
 use tidewater_model::output_names::{OutputNames, with_suffix};
@@ -32,6 +32,7 @@ pub fn files(
     job: JobRef,
     dir: &Path,
     overwrite: bool,
+    inputs: &InputPaths,
     paths: &mut Vec<PathBuf>,
 ) -> Result<()> {
     let (mut files, whole) = match client.all_files(job) {
@@ -40,14 +41,26 @@ pub fn files(
         }
         files => (files?, Ok(())),
     };
-    fetched_links::sort(&mut files);
-    let (names, folders, renames) = Default::default();
-    let mut fetch = Fetch { client, job, dir, overwrite, names, folders, renames };
+    let links = Links::new(&files, inputs);
+    links.sort(&mut files);
+    let (names, folders) = Default::default();
+    let mut fetch = Fetch { client, job, dir, overwrite, names, folders, links };
     let new_levels = dir.ancestors().take_while(|it| !it.exists()).count();
     let (mut renamed, mut failures) = (Vec::new(), 0);
-    for file in &files {
-        match fetch.file(file) {
-            Ok(Placed { path, is_renamed }) => {
+    let mut queue = VecDeque::from_iter(files.iter().map(|file| (file, None)));
+    while let Some((file, way)) = queue.pop_front() {
+        // A link takes its name in its turn, but is made once every folder is there.
+        if file.link.is_some() && way.is_none() {
+            queue.push_back((file, Some(fetch.make_way(file))));
+            continue;
+        }
+        match way.unwrap_or_else(|| fetch.make_way(file)).and_then(|way| fetch.file(file, way)) {
+            Ok(None) => show::note(format_args!(
+                "the link {:?} is left out, since {:?} is not among its thread's results",
+                file.name,
+                file.link.as_deref().unwrap_or_default()
+            )),
+            Ok(Some(Placed { path, is_renamed })) => {
                 renamed.extend(is_renamed.then(|| path.clone()));
                 paths.push(path);
             }
@@ -86,7 +99,14 @@ struct Fetch<'a> {
     overwrite: bool,
     names: OutputNames,
     folders: OwnFolders,
-    renames: Renames,
+    links: Links<'a>,
+}
+
+struct Way {
+    folder: PathBuf,
+    name: String,
+    /// The file's path, if nothing of the user's is in the way.
+    wanted: PathBuf,
 }
 
 struct Placed {
@@ -96,7 +116,8 @@ struct Placed {
 }
 
 impl Fetch<'_> {
-    fn file(&mut self, file: &OutputFile) -> Result<Placed> {
+    /// Chooses the file's name, and makes its folder.
+    fn make_way(&mut self, file: &OutputFile) -> Result<Way> {
         // The `.` leads through the output folder itself, which may be a link.
         let is_users = |folder: &Path| self.folders.is_users(&self.dir.join(".").join(folder));
         let author = tidewater_model::output_names::author(
@@ -113,12 +134,23 @@ impl Fetch<'_> {
             let mode = modes.next().unwrap_or(OutputFile::USUAL_FOLDER_MODE);
             self.enter(&parent, name, mode).with_context(|| parent.join(name).display().to_string())
         })?;
-        let path = match file.is_folder {
-            true => self.enter(&folder, name, file.mode),
-            false => self.place(self.draft(file, &folder)?, &folder, name),
+        self.links.note(file, 1, folder.strip_prefix(self.dir)?);
+        Ok(Way { folder, name: name.clone(), wanted })
+    }
+
+    /// Returns `None` for a link that is left out.
+    fn file(&mut self, file: &OutputFile, way: Way) -> Result<Option<Placed>> {
+        let Way { folder, ref name, wanted } = way;
+        let path = if file.is_folder {
+            self.enter(&folder, name, file.mode)
+        } else if file.link.is_some() {
+            let Some(target) = self.link_target(file, &folder, name) else { return Ok(None) };
+            self.place_link(&target, &folder, name)
+        } else {
+            self.place(self.draft(file, &folder)?, &folder, name)
         };
         let path = path.with_context(|| wanted.display().to_string())?;
-        self.renames.note(file, path.strip_prefix(self.dir)?);
+        self.links.note(file, 0, path.strip_prefix(self.dir)?);
         if path != wanted {
             let advice = if self.overwrite { "" } else { "; --overwrite replaces files" };
             show::note(format_args!(
@@ -128,18 +160,39 @@ impl Fetch<'_> {
             ));
             self.names.take(path.strip_prefix(self.dir)?);
         }
-        Ok(Placed { path, is_renamed: wanted != self.dir.join(&file.name) })
+        Ok(Some(Placed { path, is_renamed: wanted != self.dir.join(&file.name) }))
     }
 
-    /// The whole file or link, under a name of its own.
+    /// What the link must say in `folder`, if it may be made.
+    fn link_target(&self, link: &OutputFile, folder: &Path, name: &str) -> Option<PathBuf> {
+        self.links.targets(link).into_iter().find_map(|target| match target {
+            // A folder of the user's holds more than the job's files.
+            Target::Delivered(place) if self.folders.is_users(&self.dir.join(".").join(&place)) => {
+                None
+            }
+            Target::Delivered(place) => {
+                Some(path_from(folder.strip_prefix(self.dir).ok()?, &place))
+            }
+            Target::Input(path) => {
+                let real = path.canonicalize().ok()?;
+                // The way to the input may be through the link that this one replaces.
+                let path = if folder.join(name).is_symlink() { real } else { path };
+                match link.link.as_ref()?.starts_with('/') {
+                    true => Some(path),
+                    false => Some(path_from(&folder.canonicalize().ok()?, &path)),
+                }
+            }
+        })
+    }
+
+    fn place_link(&self, target: &Path, folder: &Path, name: &str) -> io::Result<PathBuf> {
+        let link = tempfile::Builder::new().prefix(DRAFT).make_in(folder, |it| symlink(target, it));
+        self.place(link?.into_temp_path(), folder, name)
+    }
+
+    /// The whole file, under a name of its own.
     fn draft(&self, file: &OutputFile, folder: &Path) -> Result<TempPath> {
         let in_folder = || folder.display().to_string();
-        if let Some(said) = &file.link {
-            let target = self.renames.target(file, said, folder.strip_prefix(self.dir)?);
-            let link =
-                tempfile::Builder::new().prefix(DRAFT).make_in(folder, |it| symlink(&target, it));
-            return Ok(link.with_context(in_folder)?.into_temp_path());
-        }
         let draft = draft_in(folder, file.mode).with_context(in_folder)?;
         self.client.download(self.job, file, &draft)?;
         if let Some(ns) = file.modified_ns {
@@ -177,14 +230,20 @@ impl Fetch<'_> {
             Err(failed) if failed.error.kind() == ErrorKind::AlreadyExists => failed.path,
             Err(failed) => return Err(failed.error),
         };
-        if self.overwrite && !fs::symlink_metadata(&path)?.is_dir() {
+        let (found, is_link) = (fs::symlink_metadata(&path)?, draft.is_symlink());
+        if self.overwrite && !found.is_dir() && (found.is_symlink() || !is_link) {
             draft.persist(&path)?;
-        } else if let Ok(target) = fs::read_link(&draft) {
-            if fs::read_link(&path).ok() != Some(target) {
+        } else if is_link {
+            if path.canonicalize().ok() != Some(draft.canonicalize()?) {
                 return self.place(draft, folder, &self.beside(name));
             }
         } else if path.is_file() && are_equal(&draft, &path).unwrap_or(false) {
-            File::open(&path)?.sync_all()?;
+            let kept = File::open(&path)?;
+            if found.is_file() {
+                // It may be another user's, or on a disk that keeps no times.
+                _ = kept.set_modified(draft.metadata()?.modified()?);
+            }
+            kept.sync_all()?;
         } else {
             return self.place(draft, folder, &self.beside(name));
         }

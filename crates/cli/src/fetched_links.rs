@@ -1,70 +1,100 @@
-//! Makes a fetched link lead to what it led to in the job, even if that has been given another name here.
+//! Decides what a job's link may lead to on this machine.
+//!
+//! Invariant: what a link says is never used here. It is resolved among its thread's files, as in the job, and a new
+//! link is made to the local place of what it reached: something delivered with it, or an input. Any other is left out.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
-use tidewater_client::{JOB_FOLDER, join_path, path_from};
+use std::path::{Component, Path, PathBuf};
+use tidewater_client::{InputPaths, JOB_FOLDER, join_path};
 use tidewater_model::api::OutputFile;
 use tidewater_model::image::MOST_LINKS;
 
 /// A task, a thread, and an absolute path of that thread's.
 type Name = (Option<u32>, u64, PathBuf);
 
-/// Where the files and folders that lost their names went, as if the output folder were the job's.
-#[derive(Default)]
-pub struct Renames(BTreeMap<Name, PathBuf>);
+pub struct Links<'a> {
+    said: BTreeMap<Name, PathBuf>,
+    /// Where each file, folder and link has been put, relative to the output folder.
+    places: BTreeMap<Name, PathBuf>,
+    inputs: &'a InputPaths,
+}
 
-impl Renames {
-    /// `place` is relative to the output folder.
-    pub fn note(&mut self, file: &OutputFile, place: &Path) {
-        let (own, place) = (path_of(file), Path::new(JOB_FOLDER).join(place));
-        for (own, place) in own.ancestors().zip(place.ancestors()).take_while(|(a, b)| a != b) {
-            if own.file_name() != place.file_name() {
-                self.0.insert((file.task, file.thread, own.into()), place.into());
+pub enum Target {
+    /// Relative to the output folder.
+    Delivered(PathBuf),
+    Input(PathBuf),
+}
+
+impl<'a> Links<'a> {
+    pub fn new(files: &[OutputFile], inputs: &'a InputPaths) -> Self {
+        let said =
+            files.iter().filter_map(|it| Some((name(it, &path_of(it)), it.link.as_ref()?.into())));
+        Self { said: said.collect(), places: BTreeMap::new(), inputs }
+    }
+
+    /// By thread, and with each link after whatever it leads to.
+    pub fn sort(&self, files: &mut [OutputFile]) {
+        files.sort_by_cached_key(|it| {
+            let mut followed = 0;
+            self.follow(it, path_of(it), &mut followed);
+            (it.task, it.thread, followed, it.is_folder)
+        });
+    }
+
+    /// `place` is relative to the output folder. It is that of the file itself, or of its folder that many `levels` up.
+    pub fn note(&mut self, file: &OutputFile, levels: usize, place: &Path) {
+        if !self.said.is_empty() {
+            for (own, place) in path_of(file).ancestors().skip(levels).zip(place.ancestors()) {
+                self.places.insert(name(file, own), place.into());
             }
         }
     }
 
-    /// What a link must say if it is put in `folder`, which is relative to the output folder.
-    pub fn target(&self, link: &OutputFile, said: &str, folder: &Path) -> PathBuf {
-        let (end, folder) = (end_of(link, said), Path::new(JOB_FOLDER).join(folder));
-        let moved = end.ancestors().find_map(|it| {
-            Some(join_path(
-                self.0.get(&(link.task, link.thread, it.into()))?,
-                end.strip_prefix(it).ok()?,
-            ))
-        });
-        match moved.unwrap_or(end) {
-            end if end.starts_with(JOB_FOLDER)
-                && (said.starts_with('/') || join_path(&folder, said.as_ref()) != end) =>
-            {
-                path_from(&folder, &end)
-            }
-            _ => said.into(),
+    /// The places here of what the link led to. A folder of inputs in which the job wrote has two.
+    pub fn targets(&self, link: &OutputFile) -> Vec<Target> {
+        let Some(end) = self.step(link, &path_of(link), &mut 0) else { return Vec::new() };
+        let delivered = self.places.get(&name(link, &end)).cloned().map(Target::Delivered);
+        let input = self.input_at(&end).filter(|_| !self.said.contains_key(&name(link, &end)));
+        delivered.into_iter().chain(input.map(Target::Input)).collect()
+    }
+
+    /// What the link at `path` names, which may be another link.
+    fn step(&self, owner: &OutputFile, path: &Path, followed: &mut usize) -> Option<PathBuf> {
+        *followed += 1;
+        let said = self.said.get(&name(owner, path)).filter(|_| *followed <= MOST_LINKS)?;
+        said.components().try_fold(path.parent()?.to_owned(), |reached, part| {
+            let folder = self.follow(owner, reached, followed)?;
+            let is_unknown = part == Component::ParentDir
+                && !self.inputs.contains_key(&folder)
+                && !self.places.contains_key(&name(owner, &folder))
+                && self.input_at(&folder).is_some_and(|it| it.is_symlink());
+            (!is_unknown).then(|| join_path(folder, part.as_ref()))
+        })
+    }
+
+    fn follow(
+        &self,
+        owner: &OutputFile,
+        mut path: PathBuf,
+        followed: &mut usize,
+    ) -> Option<PathBuf> {
+        while self.said.contains_key(&name(owner, &path)) {
+            path = self.step(owner, &path, followed)?;
         }
+        Some(path)
+    }
+
+    fn input_at(&self, path: &Path) -> Option<PathBuf> {
+        path.ancestors().find_map(|it| {
+            Some(self.inputs.get(it)?.iter().chain(path.strip_prefix(it).ok()?).collect())
+        })
     }
 }
 
-/// By thread, but with each link after whatever it leads to.
-pub fn sort(files: &mut [OutputFile]) {
-    let ends = BTreeMap::from_iter(files.iter().filter_map(|it| {
-        let end = end_of(it, it.link.as_ref()?);
-        Some(((it.task, it.thread, path_of(it)), end))
-    }));
-    files.sort_by_cached_key(|it| {
-        let next = |path: &PathBuf| ends.get(&(it.task, it.thread, path.clone())).cloned();
-        (
-            std::iter::successors(next(&path_of(it)), next).take(MOST_LINKS).count(),
-            it.is_folder,
-            it.task,
-            it.thread,
-        )
-    });
+fn name(owner: &OutputFile, path: &Path) -> Name {
+    (owner.task, owner.thread, path.into())
 }
 
 fn path_of(file: &OutputFile) -> PathBuf {
     join_path(JOB_FOLDER, file.name.as_ref())
-}
-
-fn end_of(link: &OutputFile, said: &str) -> PathBuf {
-    join_path(path_of(link), &Path::new("..").join(said))
 }

@@ -153,9 +153,16 @@ impl Fetch {
                 job.reference()
             ));
         }
-        let mut paths = Vec::new();
-        let fetched =
-            fetch::files(&client, job.reference(), &self.output_dir, self.overwrite, &mut paths);
+        // Only `run` knows where the inputs came from.
+        let (inputs, mut paths) = Default::default();
+        let fetched = fetch::files(
+            &client,
+            job.reference(),
+            &self.output_dir,
+            self.overwrite,
+            &inputs,
+            &mut paths,
+        );
         paths.sort();
         paths.iter().try_for_each(|path| show::line(path.display()))?;
         fetched?;

@@ -173,7 +173,7 @@ impl Args {
             PrivateCluster::how_to_reach,
         );
         let launch = stdin.given_to(launch);
-        let prepared = upload(&client, &launch)?;
+        let (prepared, inputs) = (upload(&client, &launch)?, launch.input_paths()?);
         let canceller = Canceller::on_interrupts(attached.clone(), parting)?;
         let submitted = submit(&client, &launch, prepared)?;
         drop(scratch);
@@ -193,11 +193,16 @@ impl Args {
         let (job, has_failed) = (ended.id, ended.exit_status != Some(0));
         // Files that were meant for a store may be too large for this machine, but a private cluster is about to go.
         if !publishes || is_private && has_failed {
-            fetch::files(&attached, job.into(), &self.output_dir, self.overwrite, &mut Vec::new())
-                .with_context(|| {
-                    format!("cannot fetch the job's files; try `tidewater fetch {job}`")
-                })
-                .inspect_err(&mut keep_cluster)?;
+            fetch::files(
+                &attached,
+                job.into(),
+                &self.output_dir,
+                self.overwrite,
+                &inputs,
+                &mut Vec::new(),
+            )
+            .with_context(|| format!("cannot fetch the job's files; try `tidewater fetch {job}`"))
+            .inspect_err(&mut keep_cluster)?;
         } else if has_failed {
             show::note(format_args!(
                 "`tidewater fetch {job}` gets the files that were not published"

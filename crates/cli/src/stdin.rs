@@ -7,12 +7,14 @@
 use crate::show;
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{Mode, OFlags};
 use rustix::net::{RecvFlags, recv};
 use rustix::pipe::{SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, tee};
+use signal_hook::consts::SIGINT;
 use std::fs::{self, File, Metadata};
 use std::io::{self, IsTerminal, Read, Seek, Write};
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
 use std::os::unix::process::parent_id;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -23,6 +25,8 @@ use tidewater_model::{STDIN_FILE_NAME, STDIN_PIPE_NAME, STDIN_VARIABLE};
 
 /// How long an inherited pipe is given to come to its end.
 const END_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000_000 };
+const WATCH_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
+const REFILL_TIMEOUT: Timespec = Timespec { tv_sec: 30, tv_nsec: 0 };
 const EXPLAIN_AFTER: Duration = Duration::from_secs(2);
 /// What Linux lets any user have.
 const LARGEST_PIPE_BYTES: usize = 1 << 20;
@@ -70,27 +74,85 @@ pub fn prepare(chosen: Option<&Path>, detach: bool, scratch: &Path) -> Result<St
         None if own.is_terminal() || is_null(&about) || about.is_dir() => Ok(Stdin::Empty),
         // It may never end, as /dev/urandom does not.
         None if about.file_type().is_char_device() => Ok(Stdin::Unsent),
-        None if !is_inherited(&about) => copy(own, scratch),
-        // The script may be reading its list of jobs from it.
+        // A script may be reading its list of jobs from it.
         None if about.is_file() => {
-            let position = own.stream_position()?;
-            let copied = copy(own.try_clone()?, scratch);
-            own.seek(io::SeekFrom::Start(position))?;
-            copied
+            let offset = own.stream_position()?;
+            copy_to(Unmoved { file: own, offset }, scratch.join(STDIN_FILE_NAME))
         }
+        None if !is_inherited(&about) => copy(own, scratch),
         None if is_redirected_by_dash(&about) => copy_and_refill(own, scratch),
-        None => match wait_for_end(&own)? {
-            PollFlags::HUP => Ok(Stdin::Empty),
-            ready if ready.contains(PollFlags::HUP) && about.file_type().is_fifo() => {
-                copy(twin_of(&own)?, scratch)
-            }
-            ready if ready.is_empty() || detach => Ok(Stdin::Unsent),
-            _ if reads(parent_id(), &about) == Some(false) => copy(own, scratch),
-            ready if ready.contains(PollFlags::RDHUP) => peek(&own, scratch),
-            _ if open_for_refill().is_ok() => copy_and_refill(own, scratch),
-            _ => Ok(Stdin::Unsent),
-        },
+        None => copy_inherited_stream(own, &about, detach, scratch),
     }
+}
+
+fn copy_inherited_stream(
+    own: File,
+    about: &Metadata,
+    detach: bool,
+    scratch: &Path,
+) -> Result<Stdin> {
+    events(&own, PollFlags::RDHUP, END_TIMEOUT)?;
+    let _turn = lock_pipe();
+    match events(&own, PollFlags::IN | PollFlags::RDHUP, Timespec::default())? {
+        PollFlags::HUP => Ok(Stdin::Empty),
+        ready if ready.contains(PollFlags::HUP) && about.file_type().is_fifo() => {
+            copy(twin_of(&own)?.bytes, scratch)
+        }
+        ready if ready.is_empty() || detach => Ok(Stdin::Unsent),
+        _ if reads(parent_id(), about) == Some(false) => copy(own, scratch),
+        ready if ready.contains(PollFlags::RDHUP) => peek(&own, scratch),
+        _ if is_in_background(about) || open_for_refill().is_err() => Ok(Stdin::Unsent),
+        _ => copy_flowing_pipe(own, scratch),
+    }
+}
+
+/// Takes nothing from the pipe, unless it cannot end otherwise.
+fn copy_flowing_pipe(pipe: File, scratch: &Path) -> Result<Stdin> {
+    let waiting = explain_wait();
+    // If it may not grow, it is only full sooner.
+    _ = fcntl_setpipe_size(&pipe, LARGEST_PIPE_BYTES);
+    let mut least_bytes = 1;
+    loop {
+        let has_ended = !events(&pipe, PollFlags::RDHUP, WATCH_EVERY)?.is_empty();
+        let (twin, bytes) = (twin_of(&pipe)?, rustix::io::ioctl_fionread(&pipe)?);
+        if bytes < least_bytes {
+            // It is another process's to read.
+            return Ok(Stdin::Unsent);
+        } else if has_ended {
+            return copy(twin.bytes, scratch);
+        } else if twin.is_full {
+            drop(waiting);
+            return copy_and_refill(pipe, scratch);
+        }
+        least_bytes = bytes;
+    }
+}
+
+/// Keeps other runs from a pipe while this one may have drained it. One that cannot be opened is never drained.
+fn lock_pipe() -> io::Result<File> {
+    let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    let pipe = File::from(rustix::fs::open(OWN_PATH, flags, Mode::empty())?);
+    pipe.lock().map(|()| pipe)
+}
+
+/// Whether a script with the same standard input goes on meanwhile. Its `&` makes a command ignore SIGINT.
+fn is_in_background(about: &Metadata) -> bool {
+    let ignores_sigint = |process| {
+        let mask = status_of(process, "SigIgn:").and_then(|it| u64::from_str_radix(&it, 16).ok());
+        mask.is_some_and(|it| it & 1 << (SIGINT - 1) != 0)
+    };
+    let ancestors = std::iter::successors(Some(parent_id()), |it| parent_of(*it));
+    ignores_sigint(std::process::id())
+        && !ancestors.take_while(|it| reads(*it, about) == Some(true)).all(ignores_sigint)
+}
+
+fn parent_of(process: u32) -> Option<u32> {
+    status_of(process, "PPid:")?.parse().ok()
+}
+
+fn status_of(process: u32, field: &str) -> Option<String> {
+    let status = fs::read_to_string(format!("/proc/{process}/status")).ok()?;
+    status.lines().find_map(|it| Some(it.strip_prefix(field)?.trim().into()))
 }
 
 fn is_null(about: &Metadata) -> bool {
@@ -122,9 +184,7 @@ fn is_redirected_by_dash(about: &Metadata) -> bool {
     {
         return false;
     } else if is_named() {
-        let starter =
-            read("status").lines().find_map(|it| it.strip_prefix("PPid:")?.trim().parse().ok());
-        return starter.and_then(|it| reads(it, about)) == Some(false);
+        return parent_of(shell).and_then(|it| reads(it, about)) == Some(false);
     }
     let children = read(&format!("task/{shell}/children"));
     let open = children.split_whitespace().flat_map(|it| fs::read_dir(format!("/proc/{it}/fd")));
@@ -139,19 +199,27 @@ fn is_named() -> bool {
     fs::read_link(OWN_PATH).is_ok_and(|it| it.is_absolute())
 }
 
-fn wait_for_end(pipe: &File) -> io::Result<PollFlags> {
-    poll(&mut [PollFd::new(pipe, PollFlags::RDHUP)], Some(&END_TIMEOUT))?;
-    let mut watched = [PollFd::new(pipe, PollFlags::IN | PollFlags::RDHUP)];
-    poll(&mut watched, Some(&Timespec::default()))?;
+fn events(file: impl AsFd, wanted: PollFlags, timeout: Timespec) -> io::Result<PollFlags> {
+    let mut watched = [PollFd::new(&file, wanted)];
+    poll(&mut watched, Some(&timeout))?;
     Ok(watched[0].revents())
 }
 
-/// Another pipe with all the bytes of one that has no writer.
-fn twin_of(pipe: &File) -> io::Result<File> {
+/// Another pipe, with no writer, that has all the bytes now in the first.
+struct Twin {
+    bytes: File,
+    is_full: bool,
+}
+
+fn twin_of(pipe: &File) -> io::Result<Twin> {
     let ((reader, writer), bytes) = (io::pipe()?, fcntl_getpipe_size(pipe)?);
     fcntl_setpipe_size(&writer, bytes)?;
-    tee(pipe, writer, bytes, SpliceFlags::NONBLOCK)?;
-    Ok(OwnedFd::from(reader).into())
+    match tee(pipe, &writer, bytes, SpliceFlags::NONBLOCK) {
+        Ok(_) | Err(rustix::io::Errno::AGAIN) => {}
+        Err(error) => return Err(error.into()),
+    }
+    let is_full = events(&writer, PollFlags::OUT, Timespec::default())?.is_empty();
+    Ok(Twin { bytes: OwnedFd::from(reader).into(), is_full })
 }
 
 /// Copies a socket whose peer has finished, and leaves it as it was.
@@ -172,8 +240,8 @@ fn open_for_refill() -> io::Result<File> {
 }
 
 /// Reads the pipe to its end, and puts the same bytes into it again for the script.
-fn copy_and_refill(pipe: File, scratch: &Path) -> Result<Stdin> {
-    let copied = copy(pipe, scratch)?;
+fn copy_and_refill(own: File, scratch: &Path) -> Result<Stdin> {
+    let copied = copy(own.try_clone()?, scratch)?;
     let Stdin::File(path) = &copied else { return Ok(copied) };
     let (bytes, mut pipe) = (File::open(path)?, open_for_refill()?);
     let len = bytes.metadata()?.len() as usize;
@@ -187,23 +255,46 @@ fn copy_and_refill(pipe: File, scratch: &Path) -> Result<Stdin> {
         let mut refill = Command::new("cat");
         refill.stdin(bytes).stdout(pipe).stderr(Stdio::null());
         refill.spawn().context("cannot run cat, to leave standard input as it was")?;
+        // The next run would take an empty pipe for a silent one.
+        events(&own, PollFlags::IN, REFILL_TIMEOUT)?;
     }
     Ok(copied)
 }
 
-fn copy(from: File, scratch: &Path) -> Result<Stdin> {
-    let (_copying, copied) = mpsc::channel::<()>();
+/// Gives a notice, unless the result is dropped soon.
+fn explain_wait() -> mpsc::Sender<()> {
+    let (waiting, copied) = mpsc::channel();
     thread::spawn(move || {
         if copied.recv_timeout(EXPLAIN_AFTER) == Err(RecvTimeoutError::Timeout) {
             show::note("the job starts when standard input ends; `< /dev/null` gives it none");
         }
     });
-    let path =
-        scratch.join(if from.metadata()?.is_file() { STDIN_FILE_NAME } else { STDIN_PIPE_NAME });
-    let bytes = io::copy(&mut Blocking(from), &mut File::create(&path)?);
+    waiting
+}
+
+fn copy(from: File, scratch: &Path) -> Result<Stdin> {
+    let name = if from.metadata()?.is_file() { STDIN_FILE_NAME } else { STDIN_PIPE_NAME };
+    copy_to(Blocking(from), scratch.join(name))
+}
+
+fn copy_to(mut from: impl Read, path: PathBuf) -> Result<Stdin> {
+    let _waiting = explain_wait();
+    let bytes = io::copy(&mut from, &mut File::create(&path)?);
     let bytes =
         bytes.with_context(|| format!("cannot copy standard input to {}", path.display()))?;
     Ok(if bytes == 0 { Stdin::Empty } else { Stdin::File(path) })
+}
+
+/// Reads a file without moving the offset that other processes share.
+struct Unmoved {
+    file: File,
+    offset: u64,
+}
+
+impl Read for Unmoved {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.file.read_at(buffer, self.offset).inspect(|len| self.offset += *len as u64)
+    }
 }
 
 /// Waits for bytes, even if another process that shares the file has made it non-blocking.

@@ -1,16 +1,31 @@
 //! Finds what a job's inputs hold on this machine, and gives each file the name under which it travels.
 
 use crate::image::{Files, text};
-use crate::input_names::{self, JOB_FOLDER, Named, join};
+use crate::input_names::{self, JOB_FOLDER, Named, Names, join};
 use crate::launch::base_name;
 use crate::{Error, Launch};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{self, Component, Path, PathBuf};
 use tidewater_model::image::{Entry, InputAttributes, Manifest, OUTSIDE};
 use tidewater_model::objects::Url;
 
 const DEEPEST_FOLDER: usize = 32;
+
+/// The absolute path on this machine of each input, by each of its paths in the job.
+pub type InputPaths = BTreeMap<PathBuf, PathBuf>;
+
+impl Launch {
+    pub fn input_paths(&self) -> Result<InputPaths, Error> {
+        let (local, mut paths) = (Vec::from_iter(&self.inputs), InputPaths::new());
+        for (given, names) in local.iter().zip(name_all(self, &local, None)?) {
+            let source = path::absolute(given).map_err(Error::file(given))?;
+            paths.extend(names.second.map(|it| (it, source.clone())));
+            paths.insert(names.listed, source);
+        }
+        Ok(paths)
+    }
+}
 
 #[derive(Default)]
 pub struct InputFiles {
@@ -30,21 +45,7 @@ impl InputFiles {
         image: Option<&Manifest>,
     ) -> Result<Self, Error> {
         let local = Vec::from_iter(launch.inputs.iter().chain(found));
-        let mut named = local.iter().map(|path| name_local(path)).collect::<Result<Vec<_>, _>>()?;
-        named[launch.inputs.len()..].iter_mut().for_each(|it| it.base = None);
-        named.extend(launch.remote_inputs.iter().map(name_remote));
-        let has_this_folder =
-            named.iter().any(|it| it.is_relative && it.typed == Path::new(JOB_FOLDER));
-        for input in &mut named {
-            input.typed = through_links(&input.typed, image);
-            if let Some(stdin) = launch.stdin_name().filter(|it| input.base.as_ref() == Some(it)) {
-                input.typed = Path::new(JOB_FOLDER).join(stdin);
-            }
-            input.base.take_if(|base| {
-                launch.no_base_names || has_this_folder && fs::symlink_metadata(base).is_ok()
-            });
-        }
-        let (names, mut this) = (input_names::choose(&named)?, Self::default());
+        let (names, mut this) = (name_all(launch, &local, image)?, Self::default());
         for (path, names) in local.iter().zip(&names) {
             this.add_root(path, &names.listed, 0)?;
             let folders = names.listed.ancestors().zip(path.ancestors()).skip(1);
@@ -129,6 +130,29 @@ impl InputFiles {
         self.attributes.by_name.insert(name_of(place)?, (&about).into());
         Ok(about)
     }
+}
+
+/// The names of `local`, which begins with the launch's own inputs, and then those of its URLs.
+fn name_all(
+    launch: &Launch,
+    local: &[&PathBuf],
+    image: Option<&Manifest>,
+) -> Result<Vec<Names>, Error> {
+    let mut named = local.iter().map(|path| name_local(path)).collect::<Result<Vec<_>, _>>()?;
+    named[launch.inputs.len()..].iter_mut().for_each(|it| it.base = None);
+    named.extend(launch.remote_inputs.iter().map(name_remote));
+    let has_this_folder =
+        named.iter().any(|it| it.is_relative && it.typed == Path::new(JOB_FOLDER));
+    for input in &mut named {
+        input.typed = through_links(&input.typed, image);
+        if let Some(stdin) = launch.stdin_name().filter(|it| input.base.as_ref() == Some(it)) {
+            input.typed = Path::new(JOB_FOLDER).join(stdin);
+        }
+        input.base.take_if(|base| {
+            launch.no_base_names || has_this_folder && fs::symlink_metadata(base).is_ok()
+        });
+    }
+    input_names::choose(&named)
 }
 
 fn name_local(given: &Path) -> Result<Named, Error> {

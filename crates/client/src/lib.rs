@@ -30,6 +30,7 @@ mod spool;
 pub use config::{CONFIG_VARIABLE, Config};
 pub use error::Error;
 pub use http::Client;
+pub use input_files::InputPaths;
 pub use input_names::{JOB_FOLDER, join as join_path, path_from};
 pub use launch::{Launch, Upload, fresh_key};
 pub use lines::Lines;

@@ -44,7 +44,7 @@ impl InputTree {
                 for (path, copy) in &mut copies {
                     // From its other place, it could lead elsewhere.
                     if let Given::Link(target) = copy
-                        && (*path == other || target.contains(".."))
+                        && leaves_its_input(&path[other.len()..], target)
                     {
                         *target = format!("{name}{}", &path[other.len()..]);
                     }
@@ -67,6 +67,11 @@ impl InputTree {
         };
         path.starts_with("/job/") && has(&self.second) && !has(&self.first)
     }
+}
+
+/// `inner` is the link's path after its input's name. A client puts `..` only at the start of a target.
+fn leaves_its_input(inner: &str, target: &str) -> bool {
+    target.split('/').filter(|part| *part == "..").count() >= inner.matches('/').count()
 }
 
 /// What follows `prefix` in each path that starts with it.

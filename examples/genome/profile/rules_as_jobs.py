@@ -31,7 +31,7 @@ def start(command: str, **options: Any) -> "subprocess.Popen[Any]":
         json.dump(step | {"inputs": files["input"], "products": products}, description)
         description.seek(0)
         options.update(shell=False, stdin=description)
-        return subprocess.Popen([sys.executable, str(RUN_COMMAND)], **options)
+        return subprocess.Popen([sys.executable, "-B", str(RUN_COMMAND)], **options)
 
 
 # Snakemake 7 has no hook for this, and only here are the command, its variables and its rule's files all known.

@@ -1,7 +1,8 @@
 """Runs one rule's command as a job. The arguments of `run` come as JSON on standard input."""
 
+from __future__ import annotations
+
 import filecmp
-import glob
 import json
 import os
 import re
@@ -14,16 +15,15 @@ import tempfile
 from pathlib import Path
 from typing import IO
 
+from named_paths import named_paths, versions, words_of
+
 SCRATCH_VARIABLES = ("TMPDIR", "TMP", "TEMPDIR", "TEMP")
+STATUS_OF_TIDEWATER = 125
+MOST_UPLOADS = 5
 
 
 def run(rule: str, shell: str, command: str, inputs: list[str], products: list[str]) -> int:
-    # Rules often leave a script, a table or an index undeclared. The job cannot append to such a file, and so cannot begin it anew.
-    words = set(re.findall(r"[^\s\"'`=<>|;&(),]+", command))
-    patterns = [word for word in words if "*" in word and word.strip("*")]
-    patterns += [f"{glob.escape(word)}.*" for word in words if os.path.basename(word) and (os.path.dirname(word) or os.path.isfile(word))]
-    paths = words.union(*map(glob.glob, patterns))
-    named = [path for path in paths if os.path.isfile(path) and os.access(path, os.R_OK) and not (os.path.isabs(path) and is_the_systems(path))]
+    words = words_of(command)
     begun = list(filter(os.path.isfile, products))
     folders = {os.path.dirname(path) or "." for path in [".", *products]} | set(filter(os.path.isdir, products))
     folders |= {os.path.dirname(word) for word in words if word[0] not in "/." and not os.path.lexists(word) and os.path.isdir(os.path.dirname(word))}
@@ -31,16 +31,21 @@ def run(rule: str, shell: str, command: str, inputs: list[str], products: list[s
     # An edit that changes nothing makes these the job's own, to which it can add.
     preparation += f"sed -i '' -- {shlex.join(begun)} || exit; " if begun else ""
 
-    options = [f"--input={path}" for path in sorted({*inputs, *named, *filter(os.path.exists, products)})]
-    options += [f"--env={name}" for name in os.environ if not name.startswith("TIDEWATER_") and name not in ("PWD", "OLDPWD")]
+    options = [f"--env={name}" for name in os.environ if not name.startswith("TIDEWATER_") and name not in ("PWD", "OLDPWD")]
     options += [f"--env={name}=/tmp" for name in SCRATCH_VARIABLES]
     options += ["--queue", "--no-base-names", "--find-commands", "--stdin=/dev/null", f"--name={rule}"]
     os.makedirs(".snakemake", exist_ok=True)
     fetched = Path(tempfile.mkdtemp(prefix="tidewater-", dir=".snakemake"), "files")
-    status = run_with_all_it_needs(options, shell, preparation + command, fetched)
-    kept = [file for file in sorted(fetched.rglob("*")) if not deliver(file, file.relative_to(fetched), products)]
-    for file in kept:
-        print(f"tidewater: rule {rule} would replace {file.relative_to(fetched)}, which is not its output or log; its version is {file}", file=sys.stderr)
+    for _ in range(MOST_UPLOADS):
+        shipped = {*inputs, *named_paths(command, inputs), *filter(os.path.exists, products)}
+        before = versions(shipped)
+        status = run_with_all_it_needs([*(f"--input={path}" for path in sorted(shipped)), *options], shell, preparation + command, fetched)
+        # Another rule may have changed a named folder while that was uploaded.
+        if status != STATUS_OF_TIDEWATER or fetched.exists() or before == versions(shipped):
+            break
+    kept = deliver_all(fetched.resolve(), products, shipped)
+    for place in kept:
+        print(f"tidewater: rule {rule} would replace {place}, which is not its output or log; its version is {fetched / place}", file=sys.stderr)
     if not kept:
         shutil.rmtree(fetched.parent)
     return status or int(bool(kept))
@@ -80,32 +85,66 @@ def is_the_systems(path: str) -> bool:
     return path.startswith(("/dev/", "/proc/", "/sys/")) or os.access(path, os.X_OK)
 
 
-def deliver(file: Path, place: Path, products: list[str]) -> bool:
+def deliver_all(fetched: Path, products: list[str], shipped: set[str]) -> list[Path]:
+    """Returns the places that were left as they are. All is judged before any link is made, so that none changes what a path means."""
+    declared = [entry(Path(product)) for product in products]
+    linkable = declared + [Path(path).resolve() for path in shipped]
+    places = sorted(file.relative_to(fetched) for file in fetched.rglob("*"))
+    replaceable = {place for place in places if any(map(entry(place).is_relative_to, declared))}
+    links = {place: target_of(place, fetched, linkable) for place in places if (fetched / place).is_symlink()}
+    kept = [place for place in places if place not in links and not deliver(fetched / place, place, place in replaceable)]
+    return kept + [place for place, target in links.items() if target and not deliver_link(target, place, place in replaceable)]
+
+
+def entry(path: Path) -> Path:
+    """Where the name itself lies, even if it is a link."""
+    return path.parent.resolve() / path.name
+
+
+def target_of(place: Path, fetched: Path, linkable: list[Path]) -> str | None:
+    """What a fetched link must say at its place. `run` has made it lead to an input, or to another of the job's files."""
+    link = fetched / place
+    said = os.readlink(link)
+    end = Path(os.path.normpath(link.parent / said))
+    if end.resolve() != link.resolve():
+        end = link.resolve()
+    if end.is_relative_to(fetched):
+        end = end.relative_to(fetched).absolute()
+        if end.is_dir() and not any(map(end.resolve().is_relative_to, linkable)):
+            print(f"tidewater: the link {place} is left out, since the job had only a part of {end}", file=sys.stderr)
+            return None
+    return str(end) if os.path.isabs(said) else os.path.relpath(end, place.parent.resolve())
+
+
+def deliver_link(target: str, place: Path, is_declared: bool) -> bool:
+    if os.path.realpath(place) == os.path.realpath(place.parent / target):
+        return True
+    if os.path.lexists(place):
+        if not is_declared:
+            return False
+        place.unlink()
+    place.symlink_to(target)
+    return True
+
+
+def deliver(file: Path, place: Path, is_declared: bool) -> bool:
     """Moves the job's file to its place, unless that would spoil one that the rule has not declared."""
-    is_declared = any(place.resolve().is_relative_to(Path(product).resolve()) for product in products)
-    is_link = file.is_symlink()
-    if file.is_dir() and not is_link:
+    if file.is_dir():
         place.mkdir(file.stat().st_mode, exist_ok=True)
     elif not os.path.lexists(place):
         shutil.move(file, place)
-    elif is_same(file, place):
-        if is_declared and not is_link and not place.is_symlink():
+    elif place.is_file() and filecmp.cmp(file, place, shallow=False):
+        if is_declared and not place.is_symlink():
             shutil.copymode(file, place)
     elif not is_declared:
         return False
-    elif is_link or place.is_symlink() or place.stat().st_nlink > 1:
+    elif place.is_symlink() or place.stat().st_nlink > 1:
         place.unlink()
         shutil.move(file, place)
     else:
         # The rule's Python may have it open.
         shutil.copy(file, place)
     return True
-
-
-def is_same(file: Path, place: Path) -> bool:
-    if file.is_symlink():
-        return place.is_symlink() and os.readlink(file) == os.readlink(place)
-    return place.is_file() and filecmp.cmp(file, place, shallow=False)
 
 
 sys.exit(run(**json.load(sys.stdin)))

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A script leaves symbolic links, empty folders, and files with times that matter. They must arrive as a native run leaves them.
 
-A link must lead to the job's own file even if that has to be given another name.
+A link must lead to the job's own file even if that has to be given another name. One that leads to none of them is left out, and named.
 """
 import os
 import subprocess
@@ -23,11 +23,15 @@ for folder in native, taken:
     folder.mkdir()
 (taken / "result").write_text("the user's")
 subprocess.run(["bash", "-ec", SCRIPT], cwd=native, check=True)
+LEFT_OUT = ["dangling", "outside", "loop"]
+for name in LEFT_OUT:
+    (native / name).unlink()
 with Cluster(nodes=2) as cluster:
     commands = [f"--with={name}" for name in ("mkdir", "touch", "ln", "sleep")]
     for folder, ranks, script in (fetched, 1, SCRIPT), (fetched, 1, SCRIPT), (taken, 2, LINKS):
         status, _, err = cluster.call("run", "-n", ranks, *commands, "--output-dir", folder, "bash", "--", "-ec", script)
-        if status != 0 or survey(fetched) != survey(native):
+        is_silent = script == SCRIPT and any(f'"{name}" is left out' not in err for name in LEFT_OUT)
+        if status != 0 or is_silent or survey(fetched) != survey(native):
             verdict(False, f"run gave {status} and {err!r}, and left {survey(fetched)} for {survey(native)}")
 times = {name: (fetched / name).stat().st_mtime for name in ("dated", "z.dat", "a.idx")}
 ends = [(taken / f"{name}{suffix}").read_text().strip() for suffix in ("", ".thread-1") for name in ("latest", "again", "absolute")]

@@ -10,7 +10,7 @@ import os
 import sys
 
 LIBRARY = os.path.dirname(os.__file__)
-PATH = [entry for entry in sys.path if entry]
+PATH = [entry for entry in sys.path if entry not in ("", os.path.dirname(os.path.realpath(__file__)))]
 # A module of the user's may have the name of one that is imported below.
 sys.path[:] = [entry for entry in PATH if entry == LIBRARY or entry.endswith("lib-dynload")]
 
@@ -34,6 +34,8 @@ NAMED_IN_A_CALL = re.compile(rf"""(?:{"|".join(DYNAMIC)})\(\s*["'](\w+)""")
 FUNCTION = re.compile(r"^([ \t]*)def .*\n(?:\1[ \t)].*\n|\n)*", re.MULTILINE)
 # These hold no modules, but their `lib` and `bin` would pass for packages.
 SYSTEM_FOLDERS = set(map(Path, ["/", "//", "/usr", "/usr/local", "/var"]))
+METADATA_READERS = {"importlib", "importlib_metadata", "pkg_resources", "entrypoints"}
+COMMAND_GROUPS = {"console_scripts", "gui_scripts"}
 LONGEST_READ_BYTES = 16 << 20
 SMALL_PACKAGE_BYTES = 1 << 20
 DEEPEST_NAMESPACE = 3
@@ -144,16 +146,37 @@ def imports(text: str) -> Iterator[tuple[str, bool]]:
         unread += [(child, is_deferred) for child in inner]
 
 
+def plugins_of(metadata: Path) -> Iterator[tuple[str, str]]:
+    """The group and the top-level module of each of a package's entry points."""
+    for group, lines in re.findall(r"^\[(.+)\]((?:\n(?!\[).*)*)", read(metadata / "entry_points.txt"), re.MULTILINE):
+        if group not in COMMAND_GROUPS:
+            yield from ((group, name) for name in re.findall(r"=\s*(\w+)", lines))
+
+
+def folders_named(text: str, folder: Path) -> set[Path]:
+    """The folders that a source in `folder` may build from its strings."""
+    names = {"."}
+    for line in text.split("\n"):
+        strings = re.findall(r"""(?:["'}]|%s)([\w./-]+)(?=["'])""", line)
+        names.update(strings, (string.lstrip("/") for string in [*strings, "/".join(strings)]))
+    starts = [folder, folder / "..", Path()]
+    ups = [*map(int, re.findall(r"\.parents\[(\d)\]", text)), *(len(re.findall(r"\.parent\b|dirname\(", line)) - 1 for line in text.split("\n"))]
+    starts += [folder / ("../" * count) for count in set(ups)]
+    return set(filter(os.path.isdir, {Path(os.path.normpath(start / name)) for start in starts for name in names} - SYSTEM_FOLDERS))
+
+
 class Search:
-    def __init__(self) -> None:
-        given = [entry or "." for entry in os.environ["PYTHONPATH"].split(":")] if os.environ.get("PYTHONPATH") else []
+    def __init__(self, python_path: str) -> None:
+        given = [entry or "." for entry in python_path.split(":")] if python_path else []
         spellings = {os.path.abspath(entry): entry for entry in given}
         self.library = list(map(Path, sys.path))
-        self.path = [Path(spellings.get(entry, entry)) for entry in PATH if entry not in sys.path]
+        self.path = [Path(spellings.get(entry, entry)) for entry in dict.fromkeys([*spellings, *PATH]) if entry not in sys.path]
         self.shipped = {*self.library, *filter(os.path.isfile, self.path)}
         self.compiled: set[Path] = set()
         self.levels: dict[str, int] = {}
         self.own: set[tuple[Path, Path]] = set()
+        self.own_folders: set[Path] = set()
+        self.plugins: dict[str, set[str]] = {}
         self.metadata: dict[str, list[Path]] = {}
         for path in (path for folder in self.path for path in entries(folder)):
             if path.suffix == ".pth" and os.path.isfile(path) and path.parent.name.endswith("-packages"):
@@ -161,6 +184,9 @@ class Search:
             elif path.suffix in (".dist-info", ".egg-info"):
                 for name in set(re.findall(r"^\w+", f"{path.name.lower()}\n{read(path / 'top_level.txt') or read(path / 'RECORD')}", re.MULTILINE)):
                     self.metadata.setdefault(name, []).append(path)
+                for group, name in plugins_of(path):
+                    self.plugins.setdefault(group, set()).add(name)
+        self.named_group = re.compile(f"""["']({"|".join(map(re.escape, self.plugins)) or "(?!)"})["']""")
         # Finders that were installed may import their own packages.
         sys.path += [entry for entry in PATH if entry not in spellings]
 
@@ -204,6 +230,9 @@ class Search:
             for need in re.findall(r"^Requires-Dist: ([\w-]+)(?!.*extra)", read(path / "METADATA"), re.MULTILINE):
                 yield need.lower().replace("-", "_"), 1
 
+    def plugins_named(self, text: str) -> set[str]:
+        return {name for group in self.named_group.findall(text) for name in self.plugins[group]}
+
     def needs_of(self, file: Path, level: int) -> Iterator[tuple[str, int]]:
         """What a module may import, each with the steps by which that is less sure than the module itself."""
         text = read(file)
@@ -215,6 +244,7 @@ class Search:
         def has_news(part: str, level: int) -> bool:
             return any(self.is_news(name, level) for name in (*mentions(part), *NAMED_IN_A_CALL.findall(part)))
 
+        yield from ((name, 1) for name in self.plugins_named(text))
         # Parsing is slow, and most modules import nothing new.
         if has_news(text, level) and (has_news(text, level - 1) or has_news(FUNCTION.sub("", text), level)):
             yield from imports(text)
@@ -235,8 +265,9 @@ class Search:
         names.update(re.findall(r"""[\s"']-[bBEIOqsSu]*m[\s"',]*(\w+)""", f" {text}"))
         strings = set(re.findall(r"""["']([\w./-]+)["']""", text))
         if "sys.path" in text:
-            starts = [folder, folder / "..", Path()]
-            folders += filter(os.path.isdir, {Path(os.path.normpath(start / string)) for start in starts for string in {".", *strings}} - SYSTEM_FOLDERS)
+            folders += folders_named(text, folder)
+        self.own_folders.update(folders)
+        self.add_installed(self.plugins_named(text))
         if any(call in text for call in DYNAMIC):
             guesses = {string.partition(".")[0] for string in strings}
             guesses |= {re.split(r"\W", str(path.relative_to(folder)))[0] for path in first_files(folder, DEEPEST_NAMESPACE)}
@@ -246,11 +277,29 @@ class Search:
     def add_own_names(self, names: set[str], folders: list[Path], are_guesses: bool = False) -> None:
         self.add_installed(names)
         for folder in folders:
-            for path in (path for name in names for path in candidates(name, folder)):
-                may_be_results = are_guesses and not os.path.isfile(path / "__init__.py")
-                self.shipped.update(modules_of(path) if may_be_results else [path])
-                for file in modules_of(path):
-                    self.add_own_file(file, folder)
+            self.add_from(folder, names, are_guesses)
+
+    def add_from(self, folder: Path, names: set[str], are_guesses: bool) -> None:
+        for path in (path for name in names for path in candidates(name, folder)):
+            may_be_results = are_guesses and path not in self.shipped and not os.path.isfile(path / "__init__.py")
+            self.shipped.update(modules_of(path) if may_be_results else [path])
+            for file in modules_of(path):
+                self.add_own_file(file, folder)
+
+    def add_own_for_others(self) -> None:
+        """A process has one path, so any module may import from a folder that another has put on it."""
+        searched = None
+        while searched != (len(self.levels), len(self.own_folders)):
+            searched = len(self.levels), len(self.own_folders)
+            for folder in list(self.own_folders):
+                self.add_from(folder, set(filter(str.isidentifier, self.levels)), are_guesses=True)
+
+    def add_all_metadata(self) -> None:
+        """Whoever lists packages or their entry points finds them all, and so comes upon those that are withheld."""
+        if METADATA_READERS & self.levels.keys():
+            for path in {path for paths in self.metadata.values() for path in paths} - self.shipped:
+                files = [path, *(path / name for name in ("METADATA", "PKG-INFO", "entry_points.txt"))]
+                self.shipped.update(file for file in files if os.path.isfile(file) and os.access(file, os.R_OK))
 
     def add_time_zones(self) -> None:
         """These modules read the system's, and dateutil takes a zone that it cannot find for none."""
@@ -265,16 +314,21 @@ class Search:
                 self.shipped.update(path for folder in self.path for path in candidates(name, folder))
 
 
-def answer(script: str | None, sources: list[str], stdin: str | None, arguments: list[str]) -> dict[str, object]:
-    search = Search()
+def answer(script: str | None, sources: list[str], stdin: str | None, arguments: list[str], python_path: str) -> dict[str, object]:
+    search = Search(python_path)
+    search.add_installed(["sitecustomize", "usercustomize"])
     # Each thread would deliver its own compiled copies of the modules that are inputs.
     variables = {"PYTHONDONTWRITEBYTECODE": "1"}
-    variables.update((name, os.environ[name]) for name in ("PYTHONPATH", "PYTHONHOME", "PYTHONNOUSERSITE", "PYTHONSAFEPATH") if name in os.environ)
+    variables.update((name, os.environ[name]) for name in ("PYTHONHOME", "PYTHONNOUSERSITE", "PYTHONSAFEPATH") if name in os.environ)
+    if python_path:
+        variables["PYTHONPATH"] = python_path
     if site.USER_SITE in PATH:
         variables["PYTHONUSERBASE"] = site.getuserbase()
     search.shipped.update(filter(os.path.isfile, [Path(sys.prefix, "pyvenv.cfg")]))
     for text in " ".join(arguments), read(Path(stdin or os.devnull)):
         search.add_own_text(text, Path())
+    if script:
+        search.own_folders.clear()
     for file in map(Path, sources):
         search.add_own_file(file, (file.resolve() if file.is_absolute() else file).parent)
     if script:
@@ -286,6 +340,8 @@ def answer(script: str | None, sources: list[str], stdin: str | None, arguments:
         # An input is a copy, so the job cannot follow the link to its neighbours.
         if folder.is_absolute() and not main.is_absolute():
             variables["PYTHONPATH"] = ":".join(filter(None, [str(folder), variables.get("PYTHONPATH")]))
+    search.add_own_for_others()
+    search.add_all_metadata()
     search.add_loaded()
     search.add_time_zones()
     withheld = (path for folder in search.path if folder.is_absolute() for path in first_files(folder))

@@ -5,7 +5,9 @@ use crate::input_files::InputFiles;
 use crate::{Error, Launch};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::fs::Permissions;
 use std::io::{Seek, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -17,6 +19,8 @@ struct Question<'a> {
     sources: Vec<&'a PathBuf>,
     stdin: Option<&'a PathBuf>,
     arguments: &'a [String],
+    /// The job's `PYTHONPATH`.
+    python_path: &'a str,
 }
 
 /// A path is relative if the job will open it so.
@@ -41,11 +45,13 @@ pub fn needs(executables: &BTreeSet<PathBuf>, launch: &Launch) -> Result<Vec<Nee
     let inputs = InputFiles::gather(launch, &[], None)?.files;
     sources.extend(inputs.values().filter(|path| path.extension().is_some_and(|it| it == "py")));
     let main = is_named(&launch.program).then(|| main_argument(&launch.args)).flatten();
+    let python_path = python_path(&launch.env);
     let question = Question {
         script: main.map(Path::new).filter(|it| it.exists()),
         sources,
         stdin: launch.stdin_name().filter(|_| main == Some("-")).and_then(|it| inputs.get(it)),
         arguments: &launch.args,
+        python_path: &python_path,
     };
     let bad = |error| Error::Invalid(format!("cannot ask Python what it imports: {error}"));
     let question = serde_json::to_vec(&question).map_err(bad)?;
@@ -58,6 +64,7 @@ pub fn needs(executables: &BTreeSet<PathBuf>, launch: &Launch) -> Result<Vec<Nee
         command.envs(launch.env.iter().filter(|(name, _)| name.starts_with("PYTHON")).cloned());
         match ask(
             command.stdin(stdin.map_err(Error::file(&std::env::temp_dir()))?),
+            &python_path,
             include_str!("imports.py"),
         ) {
             Ok(answer) => all.push(serde_json::from_str(&answer).map_err(bad)?),
@@ -82,14 +89,32 @@ pub fn is_named(path: &Path) -> bool {
 }
 
 pub fn behind_shim(shim: &Path) -> Result<PathBuf, Error> {
-    ask(Command::new(shim).stdin(Stdio::null()), "import sys; print(sys.executable)")
-        .map(PathBuf::from)
+    ask(
+        Command::new(shim).stdin(Stdio::null()),
+        &python_path(&[]),
+        "import sys; print(sys.executable)",
+    )
+    .map(PathBuf::from)
+}
+
+fn python_path(given: &[(String, String)]) -> String {
+    let given = given.iter().rfind(|(name, _)| name == "PYTHONPATH").map(|(_, it)| it.clone());
+    given.or_else(|| std::env::var("PYTHONPATH").ok()).unwrap_or_default()
 }
 
 /// The last line that `code` prints, since what Python runs as it starts may print too.
-fn ask(python: &mut Command, code: &str) -> Result<String, Error> {
+///
+/// The current folder may hold an earlier job's files, so it is kept off the path, where `-c` would put it.
+fn ask(python: &mut Command, python_path: &str, code: &str) -> Result<String, Error> {
     let path = PathBuf::from(python.get_program());
-    let output = python.args(["-B", "-c", code]).output().map_err(Error::file(&path))?;
+    let folder = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir();
+    let folder = folder.map_err(Error::file(&std::env::temp_dir()))?;
+    let script = folder.path().join("tidewater-question.py");
+    std::fs::write(&script, code).map_err(Error::file(&script))?;
+    let here = std::env::current_dir().ok();
+    let is_elsewhere = |it: &&str| it.starts_with('/') && Path::new(it).canonicalize().ok() != here;
+    python.env("PYTHONPATH", Vec::from_iter(python_path.split(':').filter(is_elsewhere)).join(":"));
+    let output = python.arg("-B").arg(script).output().map_err(Error::file(&path))?;
     let last = |bytes| String::from_utf8_lossy(bytes).lines().last().unwrap_or_default().to_owned();
     match output.status.success() {
         true => Ok(last(&output.stdout)),

@@ -1,6 +1,6 @@
 //! Delivers what a thread leaves beside its files' bytes: their times, symbolic links and empty folders.
 
-use super::tree::{self, Node, delivered_name};
+use super::tree::{Node, delivered_name};
 use crate::input_tree::below;
 use crate::thread::{Outcome, Thread, ready};
 use tidewater_model::Behaviour;
@@ -28,15 +28,13 @@ impl Thread {
     pub(in crate::thread) fn explain_undelivered_link(&mut self) {
         let (made, inputs) = (&self.state.process.tree.made, &self.program.files.inputs);
         let text = made.iter().find_map(|(path, node)| {
-            let Node::Link { target, .. } = node else { return None };
-            let (name, end) = (delivered_name(path, inputs)?, tree::join(&tree::join(path, ".."), target));
+            let name = delivered_name(path, inputs).filter(|_| matches!(node, Node::Link { .. }))?;
             if !self.behaves_as(Behaviour::V3) {
                 Some(format!("symbolic links, such as {name:?}, are not delivered"))
             } else if self.program.job.spec.publishes {
                 Some(format!("symbolic links, such as {name:?}, are not published; `tidewater fetch` gets them"))
             } else {
-                let is_lost = made.contains_key(&end) && delivered_name(&end, inputs).is_none();
-                is_lost.then(|| format!("the link {name:?} leads to {end:?}, which is scratch, and is not delivered"))
+                None
             }
         });
         if let Some(text) = text {
