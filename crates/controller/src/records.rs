@@ -161,6 +161,9 @@ pub struct History {
     /// Set while it gives way to its tenant's other jobs, to what it had asked for.
     #[serde(default)]
     pub giving_way: Option<Amount>,
+    /// It did not ask to be queued, and had its quota. It only found no room.
+    #[serde(default)]
+    pub found_no_room: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

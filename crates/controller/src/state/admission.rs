@@ -63,6 +63,8 @@ impl State {
         let never = self.why_it_never_fits(&submission);
         let is_queued = if queues {
             never.map_or(Ok(true), |why| Err(Error::Refused(why)))?
+        } else if let Some(why) = self.why_quota_is_spoken_for(&submission) {
+            return Err(Error::Refused(never.unwrap_or(why)));
         } else if self.ledger.has_quota_for(id, tenant, need)
             && need.bytes <= self.ledger.pool_bytes()
             && self.node_sizes(Node::is_usable).places(&submission.job) < need.threads
@@ -92,7 +94,9 @@ impl State {
         self.insert_job(submission);
         admission.stores.iter().for_each(|stores| self.save_stores(id, stores.clone()));
         if is_queued {
-            self.change_history(id, |history| history.is_queued = true);
+            self.change_history(id, |history| {
+                (history.is_queued, history.found_no_room) = (true, !queues)
+            });
             self.depend_on(id, after);
         } else {
             self.start_threads(id);

@@ -7,9 +7,10 @@ mod snapshot;
 
 use super::{Scope, State};
 use crate::clock;
-use crate::records::Start;
+use crate::records::{Start, Submission};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+use tidewater_model::units::Size;
 use tidewater_model::{JobId, TenantId};
 use tidewater_protocol::wire::control::Grant;
 use tidewater_scheduler::queue::{Hold, Wait};
@@ -195,6 +196,26 @@ impl State {
             self.queue.refusals.range_mut((tenant, JobId(0))..=(tenant, JobId(u64::MAX)));
         refusals.for_each(|(_, it)| it.retry_at = Duration::ZERO);
         self.queue.look_soon();
+    }
+
+    /// Why a plain job does not fit its quota beside the earlier ones that wait for room.
+    pub(super) fn why_quota_is_spoken_for(&self, new: &Submission) -> Option<String> {
+        let (tenant, name) = (new.job.tenant, &new.tenant_name);
+        let limits = self.tenants.get(&tenant)?;
+        limits.max_threads.or(limits.max_memory_bytes)?;
+        let queued = self.queue.ready.get(&tenant)?.iter().map(|(_, id)| &self.jobs[id]);
+        let needs = queued.filter(|it| it.history.found_no_room).map(|it| it.submission.need());
+        let spoken_for = needs.reduce(|sum, need| sum + need)?;
+        let held = self.ledger.held(tenant) - self.ledger.releasable(Some(tenant));
+        (!(held + spoken_for + new.need()).fits_in(limits.quota())).then(|| {
+            format!(
+                "tenant {name} has too little quota left, since jobs that wait for room need {} threads \
+                 and {} of it; use `--queue`, see `tidewater jobs`, or raise it with `tidewater tenant \
+                 set {name}`",
+                spoken_for.threads,
+                Size(spoken_for.bytes)
+            )
+        })
     }
 
     /// What a job that is in the queue waits for, or an array's next task.
