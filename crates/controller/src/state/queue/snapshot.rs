@@ -123,13 +123,17 @@ impl State {
 
 fn waiter(job: &JobState, tenant: &Tenant, outlasted_by: u64) -> Waiter {
     let need = job.submission.need();
+    let growth = expected_size(job, tenant) - need;
+    // The largest task may have been an outlier, and the tenant's other jobs may never end.
+    let tries_one = job.tasks.as_ref().is_some_and(|it| it.running.is_empty())
+        && !(need + growth).fits_in(tenant.left);
     Waiter {
         job: job.submission.job.id,
         since: job.submission.serial.max(job.tasks.as_ref().map_or(0, |it| it.last_serial)),
         outlasted_by,
-        count: job.startable(),
+        count: if tries_one { 1 } else { job.startable() },
         need,
-        growth: expected_size(job, tenant) - need,
+        growth: if tries_one { Amount::ZERO } else { growth },
         cpus: job.tasks.is_some().then(|| expected_cpus(job)),
     }
 }
