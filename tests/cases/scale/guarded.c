@@ -1,4 +1,5 @@
-/* Each rank protects GUARDS pages that lie apart, which takes twice as many mappings, and then protects and frees one more for SECONDS. */
+/* Each rank protects GUARDS pages that lie apart, which takes twice as many mappings, and then protects and frees one more for SECONDS.
+ * A third argument has it sleep for so long first. */
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/mman.h>
@@ -9,6 +10,7 @@ int main(int argc, char **argv) {
     tw_main();
     setvbuf(stdout, NULL, _IOLBF, 0);
     long guards = atol(argv[1]), seconds = atol(argv[2]);
+    if (argc > 3) sleep(atoi(argv[3]));
     char *pages = mmap(NULL, (2 * guards + 3) * 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (pages == MAP_FAILED) return 3;
     for (long at = 0; at < guards; at++)
