@@ -175,6 +175,8 @@ class Search:
         self.compiled: set[Path] = set()
         self.levels: dict[str, int] = {}
         self.own: set[tuple[Path, Path]] = set()
+        self.unread: list[tuple[Path, Path]] = []
+        self.own_names: set[str] = set()
         self.own_folders: set[Path] = set()
         self.plugins: dict[str, set[str]] = {}
         self.metadata: dict[str, list[Path]] = {}
@@ -250,9 +252,11 @@ class Search:
             yield from imports(text)
 
     def add_own_file(self, file: Path, folder: Path) -> None:
-        if (file, folder) in self.own:
-            return
-        self.own.add((file, folder))
+        if (file, folder) not in self.own:
+            self.own.add((file, folder))
+            self.unread.append((file, folder))
+
+    def read_own_file(self, file: Path, folder: Path) -> None:
         if file.suffix == ".so":
             self.compiled.add(file)
             self.add_own_names({name for name, _ in names_in_binary(read(file))}, [folder])
@@ -265,7 +269,8 @@ class Search:
         names.update(re.findall(r"""[\s"']-[bBEIOqsSu]*m[\s"',]*(\w+)""", f" {text}"))
         strings = set(re.findall(r"""["']([\w./-]+)["']""", text))
         if "sys.path" in text:
-            folders += folders_named(text, folder)
+            folders += folders_named(text, folder) - {*self.path, *self.library}
+        self.own_names.update(filter(str.isidentifier, names))
         self.own_folders.update(folders)
         self.add_installed(self.plugins_named(text))
         if any(call in text for call in DYNAMIC):
@@ -286,13 +291,20 @@ class Search:
             for file in modules_of(path):
                 self.add_own_file(file, folder)
 
-    def add_own_for_others(self) -> None:
-        """A process has one path, so any module may import from a folder that another has put on it."""
-        searched = None
-        while searched != (len(self.levels), len(self.own_folders)):
-            searched = len(self.levels), len(self.own_folders)
-            for folder in list(self.own_folders):
-                self.add_from(folder, set(filter(str.isidentifier, self.levels)), are_guesses=True)
+    def read_all_own(self) -> None:
+        while True:
+            while self.unread:
+                self.read_own_file(*self.unread.pop())
+            # A process has one path, so any module may import from a folder that another has put on it.
+            for folder in self.own_folders:
+                self.add_from(folder, {name for name in listing(folder) if self.may_be_imported(name, folder)}, are_guesses=True)
+            if not self.unread:
+                return
+
+    def may_be_imported(self, name: str, folder: Path) -> bool:
+        """Installed packages mention `tests` and `examples`, and do not mean the user's."""
+        is_module = not os.path.isdir(folder / name) or os.path.isfile(folder / name / "__init__.py")
+        return name in self.own_names or (name in self.levels and is_module and not {name, f"{name}.py"} & UNIMPORTED)
 
     def add_all_metadata(self) -> None:
         """Whoever lists packages or their entry points finds them all, and so comes upon those that are withheld."""
@@ -340,7 +352,7 @@ def answer(script: str | None, sources: list[str], stdin: str | None, arguments:
         # An input is a copy, so the job cannot follow the link to its neighbours.
         if folder.is_absolute() and not main.is_absolute():
             variables["PYTHONPATH"] = ":".join(filter(None, [str(folder), variables.get("PYTHONPATH")]))
-    search.add_own_for_others()
+    search.read_all_own()
     search.add_all_metadata()
     search.add_loaded()
     search.add_time_zones()
