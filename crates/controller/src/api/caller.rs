@@ -160,7 +160,13 @@ impl FromRequestParts<Arc<Controller>> for Caller {
             let path = request.uri.path();
             let is_long =
                 request.method == Method::PUT || path.ends_with("/file") || path.ends_with("/move");
-            let slots = if is_long { &limits.long_requests } else { &limits.short_requests };
+            let slots = match is_long {
+                true => &limits.long_requests,
+                false if request.method == Method::POST && path.ends_with("/jobs") => {
+                    &limits.submissions
+                }
+                false => &limits.short_requests,
+            };
             slot.take_from(slots.clone()).await;
         }
         Ok(Self {

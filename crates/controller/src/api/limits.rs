@@ -33,6 +33,8 @@ pub struct TenantLimits {
     pub short_requests: Arc<Semaphore>,
     /// Uploads, downloads and moves, which must not keep the tenant from cancelling a job.
     pub long_requests: Arc<Semaphore>,
+    /// Nor must submissions, which can wait for a store or for quota.
+    pub submissions: Arc<Semaphore>,
     /// Replies that grow with the tenant's jobs, tasks, threads or files.
     pub listings: Arc<Semaphore>,
     /// Submissions that are listing their inputs in a store.
@@ -82,6 +84,7 @@ impl Limits {
         let new = || TenantLimits {
             short_requests: Arc::new(Semaphore::new(MOST_REQUESTS)),
             long_requests: Arc::new(Semaphore::new(MOST_REQUESTS)),
+            submissions: Arc::new(Semaphore::new(MOST_REQUESTS)),
             listings: Arc::new(Semaphore::new(MOST_LISTINGS)),
             store_listings: Semaphore::new(MOST_LISTINGS),
             connections: Mutex::default(),
