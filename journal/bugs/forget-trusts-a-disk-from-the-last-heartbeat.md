@@ -6,10 +6,10 @@
 
 **Cause.** The leader judges a disk by the last position of its journal that it has heard.
 
-**Fix.** None: this bug is open. Without the forgotten node, every disk is just as it would be if the power had failed 1.5 s sooner and nothing had been rolled back. So no check can refuse the one and accept the other. Two ways round that were weighed, and neither was built:
+**Fix.** None: this bug is open. Without the forgotten node, every disk is just as it would be if the power had failed 1.5 s sooner and nothing had been rolled back. So no check can refuse the one and accept the other. Two ways round that were weighed:
 
-- Refuse both. Then every blackout that costs a machine needs `--force`, which also skips the checks that do catch old, corrupt and missing copies. `forget-after-a-power-cut.py` requires that a whole disk is accepted.
-- Have the catalog record each holder's position before a write is confirmed. That puts a commit in the way of every checkpoint and logged answer, and stops them during a failover.
+- Refuse both. Then every blackout that costs a machine needs `--force`, which also skips the checks that do catch old, corrupt and missing copies. This was built, by vouching for no disk after a restart. The case then passed, but in `forget-after-a-power-cut.py` a whole disk was refused, and its job waited for good. So it was dropped.
+- Have the catalog record each holder's position before a write is confirmed. That puts a commit in the way of every checkpoint and logged answer, and stops them during a failover. It was not built.
 
 It takes a rolled-back disk and a machine that is given up at the same time, which is past the fault model.
 
