@@ -46,8 +46,9 @@ One stored enum gained a variant. A copy now hears that its job is ending before
 
 ## How it is checked
 
-`crates/sim/tests/ending` runs the shipped machine, agent, custody and directory with two threads and any two faults, for a cancel, a failure and a success, with both kinds of recovery: 2.7 million states, in about 30 s.
-With a second cancel as a free step, two faults did not finish in a minute, so it counts as one. The worker is a stand-in, and a cut is one step.
+`crates/sim/tests/ending` runs the shipped machine, agent, custody and directory with two threads. A failure and a success get any three faults, or two if the job recovers as a whole, and a person may give up at any time.
+A cancel gets one fault on those terms, or two if one thread writes and giving up counts as a fault. All that is 18 million states, and 930 s of CPU.
+A cancel with two faults on the wider terms has 18 million by itself. It passed once, with recovery by thread, and is not in the suite. The worker is a stand-in, and a cut is one step.
 
 ## Costs
 

@@ -57,7 +57,7 @@ pub enum Fault {
     NewLeader,
     /// Until the next checkpoint.
     HoldersAway,
-    /// A second `cancel`, and `cancel --force`. They count as faults to keep the search small.
+    /// A second `cancel`, and `cancel --force`.
     Hurry,
     Force,
 }
@@ -70,13 +70,15 @@ impl Action {
         of_nodes.chain([Self::BeginToEnd, Self::Release])
     }
 
-    pub fn possible() -> impl Iterator<Item = Self> {
+    pub fn possible(is_wide: bool) -> impl Iterator<Item = Self> {
         let faults = (0..NODES)
             .flat_map(|at| [Fault::KillNode(at), Fault::KillWorker(at), Fault::NoRoom(at)]);
         let faults = faults
             .chain([Fault::NewLeader, Fault::HoldersAway, Fault::Hurry, Fault::Force])
             .map(Self::Fault);
-        faults.chain([Self::Write(1), Self::Print(1), Self::Silence])
+        let changes =
+            (usize::from(!is_wide)..NODES).flat_map(|at| [Self::Write(at), Self::Print(at)]);
+        faults.chain(changes).chain([Self::Silence])
     }
 }
 
@@ -94,6 +96,7 @@ pub struct Cluster {
     obstacle: Option<Obstacle>,
     writes_left: u8,
     faults_left: u8,
+    is_wide: bool,
     pub is_given_up: bool,
     pub has_gone_back: bool,
 }
@@ -174,7 +177,7 @@ impl Node {
 }
 
 impl Cluster {
-    pub fn new(cause: Cause, is_coupled: bool, faults_left: u8) -> Self {
+    pub fn new(cause: Cause, is_coupled: bool, faults_left: u8, is_wide: bool) -> Self {
         let (mut directory, has_child) = (Directory::default(), cause == Cause::Success);
         directory.add_job(JOB, if has_child { 1 } else { 2 }, MIN_EXTENT_BYTES).unwrap();
         if is_coupled {
@@ -214,6 +217,7 @@ impl Cluster {
             obstacle,
             writes_left: 2,
             faults_left,
+            is_wide,
             is_given_up,
             has_gone_back,
         }
@@ -318,7 +322,8 @@ impl Cluster {
             }
             Action::Silence => self.directory.give_up_on_output(JOB),
             Action::Fault(fault) => {
-                self.faults_left = self.faults_left.checked_sub(1)?;
+                let is_free = self.is_wide && matches!(fault, Fault::Hurry | Fault::Force);
+                self.faults_left = self.faults_left.checked_sub(u8::from(!is_free))?;
                 self.suffer(fault)?;
             }
         }

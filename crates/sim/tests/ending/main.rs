@@ -14,6 +14,8 @@ struct Endings {
     cause: Cause,
     is_coupled: bool,
     faults: u8,
+    /// Both threads write and print, and a person may give up after any number of faults. Otherwise that counts as one.
+    is_wide: bool,
 }
 
 impl Model for Endings {
@@ -21,11 +23,11 @@ impl Model for Endings {
     type Action = Action;
 
     fn init_states(&self) -> Vec<Cluster> {
-        vec![Cluster::new(self.cause, self.is_coupled, self.faults)]
+        vec![Cluster::new(self.cause, self.is_coupled, self.faults, self.is_wide)]
     }
 
     fn actions(&self, _: &Cluster, actions: &mut Vec<Action>) {
-        actions.extend(Action::certain().chain(Action::possible()));
+        actions.extend(Action::certain().chain(Action::possible(self.is_wide)));
     }
 
     fn next_state(&self, state: &Cluster, action: Action) -> Option<Cluster> {
@@ -74,31 +76,40 @@ impl Model for Endings {
     }
 }
 
-fn check(cause: Cause, is_coupled: bool) {
+fn check(cause: Cause, is_coupled: bool, faults: u8) {
+    search(Endings { cause, is_coupled, faults, is_wide: true });
+}
+
+/// A wide search with two faults has 18 million states.
+fn check_cancel(is_coupled: bool) {
+    check(Cause::Cancel, is_coupled, 1);
+    search(Endings { cause: Cause::Cancel, is_coupled, faults: 2, is_wide: false });
+}
+
+fn search(endings: Endings) {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
-    let checker =
-        Endings { cause, is_coupled, faults: 2 }.checker().threads(threads).spawn_dfs().join();
+    let checker = endings.checker().threads(threads).spawn_dfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
 
 #[test]
 fn no_crash_costs_a_cancelled_job_its_files() {
-    check(Cause::Cancel, false);
+    check_cancel(false);
 }
 
 #[test]
 fn nor_does_it_if_the_job_recovers_as_a_whole() {
-    check(Cause::Cancel, true);
+    check_cancel(true);
 }
 
 #[test]
 fn no_crash_costs_a_failed_job_its_files() {
-    check(Cause::Failure, false);
-    check(Cause::Failure, true);
+    check(Cause::Failure, false, 3);
+    check(Cause::Failure, true, 2);
 }
 
 #[test]
 fn no_crash_costs_a_job_its_success_or_its_childs_files() {
-    check(Cause::Success, false);
+    check(Cause::Success, false, 3);
 }
