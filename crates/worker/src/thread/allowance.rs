@@ -45,6 +45,19 @@ impl Thread {
         }
     }
 
+    /// The kernel has refused to change the thread's memory. If other threads' mappings are to blame, it can go on elsewhere.
+    pub(super) fn on_refused_change(&mut self, error: &std::io::Error) -> Event {
+        let page = self.program.page;
+        let (all, own) = (page.mappings.load(Relaxed), self.space.mappings());
+        // A thread that has just left is no longer counted, though its mappings may still be there.
+        let most = max_map_count();
+        let is_crowded = own + 2 * most / RESERVE_DIVISOR < most && all.max(own) > most / 8;
+        match is_crowded && error.raw_os_error() == Some(libc::ENOMEM) {
+            true => Event::OutOfMappings,
+            false => super::broken("change its memory", error),
+        }
+    }
+
     /// Stops a call that may take more mappings, unless there is room for them.
     pub(super) fn require_mappings(&mut self, fx: &mut Effects) -> Outcome<()> {
         let Some(allowance) = self.program.allowance() else { return Ok(()) };

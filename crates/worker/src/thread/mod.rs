@@ -454,7 +454,7 @@ impl Thread {
                 Err(Stop::Waits) => self.state.next = Next::Switch,
                 Err(Stop::Exit(exit)) => self.state.next = self.on_exit(exit),
                 Err(Stop::Broken(error)) => {
-                    fx.events.push(broken("change its memory", &error));
+                    fx.events.push(self.on_refused_change(&error));
                     self.state.next = Next::Nothing;
                 }
             }
