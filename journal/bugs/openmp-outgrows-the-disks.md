@@ -16,3 +16,5 @@ or has no answer at all. One that is called off logs nothing, so a replay from a
 
 **Cost.** The log changed. A thread that cannot be saved is held up for two seconds, and then by the rule above for at most a sixth of its time. A pthread that really needs a preemption still gets none until a checkpoint
 can be taken. After a long outage it may wait for about twice that long again. Those figures were not measured.
+
+**What failed later.** Letting an overdue preemption go ahead unsaved was built. `tests/cases/programs/unsaved-rank-is-never-preempted.py` then finished in 5 s. But when this bug's own program lost its node after printing, its replay strayed and the job failed, where it now succeeds. So it was undone.

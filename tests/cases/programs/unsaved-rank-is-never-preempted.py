@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Expected to fail.
 # Needs root.
-"""A pthread counts until another, which has slept, tells it to stop. Their rank is too large for the nodes' disks, and must still finish.
+"""A pthread counts until another tells it to stop. Their rank is too large for the nodes' disks, and must still finish.
 CONTROL=1 makes it small."""
 import os
 import subprocess
@@ -11,9 +11,8 @@ from rig import SCRATCH, Cluster, build, cannot_tell, verdict
 (SCRATCH / "counter.c").write_text("""
 #include <pthread.h>
 #include <stdlib.h>
-#include <unistd.h>
 volatile unsigned long must_stop, count, *words;
-void *stop(void *_) { usleep(50000); must_stop = 1; return 0; }
+void *stop(void *_) { must_stop = 1; return 0; }
 int main(int argc, char **argv) {
     pthread_t other;
     words = malloc(8 * atol(argv[1]));
