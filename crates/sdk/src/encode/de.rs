@@ -7,7 +7,7 @@ use minicbor::Decoder;
 use minicbor::data::{Tag, Type};
 use serde::de::value::BorrowedStrDeserializer;
 use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, IntoDeserializer, Visitor};
-use std::{cell::RefCell, collections::BTreeMap};
+use std::{cell::RefCell, collections::BTreeMap, collections::BTreeSet};
 
 type Read<T> = Result<T, Failure>;
 type Name = &'static str;
@@ -28,7 +28,25 @@ pub(super) struct Doubts<'de> {
     /// A type reads other names than it writes, or has them in another order.
     pub has_misplaced: bool,
     /// Fields that are written and never read, by a struct that misses none. Their loss is meant.
-    pub unread_fields: Vec<&'de str>,
+    pub unread_fields: Vec<PlacedName<'de>>,
+    /// Two variants are read in the other order than they were written in, so they may have changed places in a list.
+    pub has_swapped: bool,
+    /// For each misplaced variant: its enum's names, where it was written, and where it is read.
+    misplaced: BTreeSet<(*const Name, u32, Option<usize>)>,
+}
+
+impl Doubts<'_> {
+    #[cold]
+    fn misplace(&mut self, name: PlacedName, variants: &'static [Name]) {
+        let new =
+            (variants.as_ptr(), name.place.nth, variants.iter().position(|it| *it == name.text));
+        self.has_misplaced = true;
+        self.has_swapped |= self.misplaced.insert(new)
+            && self
+                .misplaced
+                .iter()
+                .any(|old| old.0 == new.0 && old.1.cmp(&new.1) != old.2.cmp(&new.2));
+    }
 }
 
 pub(super) fn take<'de, T: Deserialize<'de>>(bytes: &'de [u8]) -> Read<Taken<'de, T>> {
@@ -39,15 +57,22 @@ pub(super) fn take<'de, T: Deserialize<'de>>(bytes: &'de [u8]) -> Read<Taken<'de
 }
 
 /// A field's or a variant's name, and which of its type's it is.
-#[derive(Clone, Copy, Hash)]
+#[derive(Clone, Copy, Hash, PartialEq)]
 pub(super) struct PlacedName<'de> {
     pub text: &'de str,
-    place: usize,
+    place: Place,
+}
+
+#[derive(Clone, Copy, Hash, PartialEq)]
+pub(super) struct Place {
+    pub nth: u32,
+    /// For a field, a hash of its struct's name.
+    pub owner: u16,
 }
 
 impl PlacedName<'_> {
     fn is_in_place(self, names: &[Name]) -> bool {
-        names.get(self.place) == Some(&self.text)
+        names.get(self.place.nth as usize) == Some(&self.text)
     }
 }
 
@@ -59,7 +84,10 @@ impl<'de> Names<'de> {
     /// Takes what follows [`NAME`].
     pub fn read(&mut self, cbor: &mut Decoder<'de>) -> Read<PlacedName<'de>> {
         if cbor.datatype()? == Type::String {
-            let name = PlacedName { text: cbor.str()?, place: cbor.u32()? as usize };
+            let name = PlacedName {
+                text: cbor.str()?,
+                place: Place { nth: cbor.u32()?, owner: cbor.u16()? },
+            };
             self.0.push(name);
             return Ok(name);
         }
@@ -272,10 +300,13 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
             Some(name) => name,
             None if has_contents => return visitor.visit_enum(Variant(None, self)),
             None => {
+                super::probe::note(|errors| errors.has_wrong_item = true);
                 return Err(de::Error::invalid_type(de::Unexpected::Other("no variant"), &visitor));
             }
         };
-        self.doubts.has_misplaced |= !name.is_in_place(variants);
+        if !name.is_in_place(variants) {
+            self.doubts.misplace(name, variants);
+        }
         match has_contents {
             true => visitor.visit_enum(Variant(Some(name.text), self)),
             false => visitor.visit_enum(BorrowedStrDeserializer::new(name.text)),
@@ -407,7 +438,7 @@ struct Entries<'a, 'de> {
     parts: Parts<'a, 'de>,
     fields: Option<&'static [Name]>,
     known: usize,
-    unknown: Vec<&'de str>,
+    unknown: Vec<PlacedName<'de>>,
 }
 
 impl<'de> Entries<'_, 'de> {
@@ -421,7 +452,7 @@ impl<'de> Entries<'_, 'de> {
             reader.doubts.has_misplaced |= !is_in_place;
             match is_in_place || fields.contains(&name.text) {
                 true => self.known += 1,
-                false => self.unknown.push(name.text),
+                false => self.unknown.push(name),
             }
         }
         if reader.tag_among(&[SKIPPED])?.is_some() {

@@ -2,22 +2,22 @@
 //!
 //! The order within an array or a map is left out, since a hash table comes back in another.
 
-use super::de::Names;
+use super::de::{Doubts, Names};
 use super::shape::Shape;
-use super::{Failure, NAME, PACKED_F32, PACKED_F64, PACKED_U8};
+use super::{Failure, NAME, PACKED_F32, PACKED_F64, PACKED_U8, SENDER};
 use minicbor::Decoder;
 use minicbor::data::Type;
 use std::hash::{Hash, Hasher};
 
-/// The values of fields that have one of the `ignored` names do not count.
-pub(super) fn digest(bytes: &[u8], ignored: &[&str]) -> Result<u64, Failure> {
-    Ok(Walk { cbor: Decoder::new(bytes), names: Names::default(), ignored }.item()?.hash)
+/// The values of senders and of unread fields do not count. If variants may have been swapped, order does.
+pub(super) fn digest(bytes: &[u8], doubts: &Doubts) -> Result<u64, Failure> {
+    Ok(Walk { cbor: Decoder::new(bytes), names: Names::default(), doubts }.item()?.hash)
 }
 
 struct Walk<'a> {
     cbor: Decoder<'a>,
     names: Names<'a>,
-    ignored: &'a [&'a str],
+    doubts: &'a Doubts<'a>,
 }
 
 struct Item {
@@ -50,16 +50,20 @@ impl Walk<'_> {
             Type::F32 => Item::of(u64::from(cbor.f32()?.to_bits())),
             Type::F64 => Item::of(cbor.f64()?.to_bits()),
             Type::Array | Type::ArrayIndef => {
-                cbor.array().map(|len| self.parts(len, Self::item))??
+                cbor.array().map(|len| self.parts(len, self.doubts.has_swapped, Self::item))??
             }
-            Type::Map | Type::MapIndef => cbor.map().map(|len| self.parts(len, Self::entry))??,
+            Type::Map | Type::MapIndef => {
+                cbor.map().map(|len| self.parts(len, false, Self::entry))??
+            }
             Type::Tag => match cbor.tag()? {
                 PACKED_U8 => Item::of_run(cbor.bytes()?, |[byte]| byte.into()),
                 PACKED_F32 => Item::of_run(cbor.bytes()?, |it| u32::from_le_bytes(it).into()),
                 PACKED_F64 => Item::of_run(cbor.bytes()?, u64::from_le_bytes),
                 NAME => {
                     let name = self.names.read(cbor)?;
-                    Item { is_ignored_name: self.ignored.contains(&name.text), ..Item::of(name) }
+                    let is_ignored_name =
+                        name.text == SENDER || self.doubts.unread_fields.contains(&name);
+                    Item { is_ignored_name, ..Item::of(name) }
                 }
                 tag => Item::of((tag.as_u64(), self.item()?.hash)),
             },
@@ -78,6 +82,7 @@ impl Walk<'_> {
     fn parts(
         &mut self,
         len: Option<u64>,
+        is_ordered: bool,
         part: fn(&mut Self) -> Result<Item, Failure>,
     ) -> Result<Item, Failure> {
         let (mut count, mut sum) = (0, 0u64);
@@ -87,7 +92,8 @@ impl Walk<'_> {
                 break;
             }
             let item = part(self)?;
-            (count, sum) = (count + item.count, sum.wrapping_add(item.hash));
+            let before = if is_ordered { Item::of(sum).hash } else { sum };
+            (count, sum) = (count + item.count, before.wrapping_add(item.hash));
         }
         Ok(Item::of((count, sum)))
     }

@@ -8,7 +8,7 @@ use super::probe::{Errors, POISON_KEY};
 use super::{Failure, POISON};
 use minicbor::Encoder;
 
-#[derive(Hash)]
+#[derive(Clone, Hash)]
 pub(super) enum Question {
     /// Is it read from the buffer? A flattened enum with a tag is too, but the struct round it need not be.
     IsBuffered { has_tag: bool },

@@ -9,7 +9,7 @@
 //! | `Some(x)` | [`SOME`], then `x` |
 //! | struct | a map from names to values, with [`SKIPPED`] and null for a field that is left out |
 //! | variant | its name, or a map from its name to its contents |
-//! | a name | [`NAME`], then its text and its place in its type the first time, and after that its number in order of appearance |
+//! | a name | [`NAME`], then its text and [its place](de::Place) the first time, and after that its number in order of appearance |
 //! | sequence | an array; in a long one, one tagged byte string stands for the leading `u8`s, `f32`s or `f64`s |
 //!
 //! A job's threads all run one executable, so no other version of this code ever reads these bytes.
@@ -60,14 +60,16 @@ pub fn encode(value: &impl Serialize, bytes: Vec<u8>) -> Result<Vec<u8>, Error> 
 /// Appends the value, and a hash by which [`decode_checked`] can tell that it has read another.
 pub fn encode_checked<T: Serialize>(value: &T, bytes: Vec<u8>) -> Result<Vec<u8>, Error> {
     let (mut bytes, mut shape) = ser::append(value, bytes)?;
-    std::mem::discriminant(value).hash(&mut shape);
+    if !is_cow::<T>() {
+        std::mem::discriminant(value).hash(&mut shape);
+    }
     bytes.extend(shape.finish().to_le_bytes());
     Ok(bytes)
 }
 
 /// Unless each part was read in the place that it was written from, the result is encoded again and compared.
 pub fn decode_checked<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
-    let de::Taken { value, rest: hash, mut doubts } = de::take(bytes).map_err(unreadable::<T>)?;
+    let de::Taken { value, rest: hash, doubts } = de::take(bytes).map_err(unreadable::<T>)?;
     if hash.len() != size_of::<u64>() {
         return Err(unreadable::<T>("bytes are left over"));
     } else if !doubts.has_guessed && !doubts.has_misplaced {
@@ -80,8 +82,7 @@ pub fn decode_checked<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T
         return Err(unreadable::<T>(why));
     }
     let again = encode_checked(&value, Vec::with_capacity(bytes.len()))?;
-    doubts.unread_fields.push(SENDER);
-    let contents = |bytes| digest(bytes, &doubts.unread_fields);
+    let contents = |bytes| digest(bytes, &doubts);
     let has_same_types = !doubts.has_guessed || again.ends_with(hash);
     if !has_same_types || again != bytes && contents(&again)? != contents(bytes)? {
         return Err(unreadable::<T>(
@@ -107,6 +108,11 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
 /// Returns the first value, and the bytes that follow it.
 pub fn decode_first<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Error> {
     de::take(bytes).map(|taken| (taken.value, taken.rest)).map_err(unreadable::<T>)
+}
+
+/// What it has borrowed arrives as its own, so neither its variant nor its parts' addresses say anything.
+fn is_cow<T: ?Sized>() -> bool {
+    type_name::<T>().starts_with("alloc::borrow::Cow<")
 }
 
 fn unreadable<T>(why: impl Display) -> Error {
@@ -174,6 +180,7 @@ impl From<minicbor::encode::Error<Infallible>> for Failure {
 
 impl From<minicbor::decode::Error> for Failure {
     fn from(error: minicbor::decode::Error) -> Self {
+        probe::note(|errors| errors.has_wrong_item = true);
         Self::new(error)
     }
 }

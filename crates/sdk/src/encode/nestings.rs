@@ -159,6 +159,104 @@ fn known_issue_a_flattened_struct_with_every_field_left_out_arrives() {
     nest(wrapper::Flat { flat: Options { limit: None } }, true);
 }
 
+types! {
+    struct Limited { #[serde(skip_serializing_if = "Option::is_none")] limit: Option<u32>, id: u8 }
+
+    struct Named { #[serde(skip_serializing_if = "Option::is_none")] limit: Option<u32>, name: u8 }
+
+    struct Siblings { #[serde(flatten)] first: Limited, #[serde(flatten)] second: Named }
+}
+
+fn siblings(first: Option<u32>, second: Option<u32>) -> Siblings {
+    Siblings { first: Limited { limit: first, id: 1 }, second: Named { limit: second, name: 2 } }
+}
+
+#[test]
+fn a_field_never_moves_to_a_flattened_namesake() {
+    types! {
+        struct Task { #[serde(skip_serializing_if = "Option::is_none")] limit: Option<u32>, #[serde(flatten)] rest: Limited }
+    }
+    nest(Task { limit: None, rest: Limited { limit: Some(5), id: 1 } }, false);
+    nest(Task { limit: Some(5), rest: Limited { limit: None, id: 1 } }, true);
+    nest(siblings(Some(5), None), true);
+    check(Cow::<Siblings>::Borrowed(Box::leak(siblings(Some(5), None).into())), true);
+    check(siblings(None, Some(5)), false);
+    check(vec![wrapper::Internal::Holds { inner: siblings(None, Some(5)) }], false);
+}
+
+/// serde hands over only a pointer to such a struct, so nothing tells where in it a field lies.
+#[test]
+#[ignore = "expected to fail"]
+fn known_issue_a_field_of_a_lists_item_never_moves_between_flattened_structs() {
+    check(vec![siblings(None, Some(5))], false);
+}
+
+#[test]
+fn an_unread_field_excuses_no_namesake() {
+    types! {
+        struct Limits { #[serde(rename(serialize = "maxSteps"))] max_steps: Option<u32> }
+
+        struct Cache { #[serde(skip_deserializing)] limits: u8, key: u8 }
+
+        struct Order { limits: Limits, cache: Cache }
+    }
+    let order =
+        |max_steps| Order { limits: Limits { max_steps }, cache: Cache { limits: 0, key: 1 } };
+    check(order(Some(9)), false);
+    check(order(None), true);
+}
+
+#[test]
+fn variants_with_each_others_names_never_change_places() {
+    types! {
+        enum Side { #[serde(rename(serialize = "Right"))] Left, #[serde(rename(serialize = "Left"))] Right }
+    }
+    check(vec![Side::Left, Side::Right], false);
+}
+
+#[test]
+fn a_long_list_is_not_read_again_for_each_variant_beside_it() {
+    thread_local!(static CELLS_READ: std::cell::Cell<usize> = const { std::cell::Cell::new(0) });
+    types! {
+        #[serde(from = "Vec<f64>")]
+        struct Grid(Vec<f64>);
+
+        #[serde(tag = "kind")]
+        enum Step { A { by: u8 }, B { by: u8 }, C { by: u8 }, D { by: u8 } }
+    }
+    impl From<Vec<f64>> for Grid {
+        fn from(cells: Vec<f64>) -> Self {
+            CELLS_READ.set(CELLS_READ.get() + cells.len());
+            Self(cells)
+        }
+    }
+    let steps = vec![Step::A { by: 1 }, Step::B { by: 1 }, Step::C { by: 1 }, Step::D { by: 1 }];
+    check((Grid(vec![1.5; 100_000]), steps), true);
+    assert!(CELLS_READ.get() < 200_000, "{}", CELLS_READ.get());
+}
+
+#[test]
+fn a_list_that_checks_its_length_hides_no_twin() {
+    types! {
+        #[serde(try_from = "Vec<u8>")]
+        struct Exact(Vec<u8>);
+
+        #[serde(untagged)]
+        enum Limit { AtLeast(u8), AtMost(u8) }
+    }
+    impl TryFrom<Vec<u8>> for Exact {
+        type Error = &'static str;
+
+        fn try_from(items: Vec<u8>) -> Result<Self, Self::Error> {
+            assert!(items[0] == 0 || items.len() == 9000);
+            Some(Self(items)).filter(|it| it.0.len() == 9000).ok_or("another length")
+        }
+    }
+    check((Exact(vec![0; 9000]), Limit::AtMost(1)), false);
+    check((Exact(vec![1; 9000]), wrapper::Internal::<u8>::Empty), true);
+    check([vec![None; 9000], vec![Some(Limit::AtMost(1))]].concat(), false);
+}
+
 #[test]
 fn a_field_that_is_renamed_on_one_side_never_changes() {
     types! {

@@ -27,8 +27,11 @@ thread_local! {
     static ERRORS: ManuallyDrop<RefCell<Option<Errors>>> = ManuallyDrop::default();
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Probe {
+    /// Lists are cut short, since each trial reads all that is written.
+    pub is_brief: bool,
+    pub has_cut: bool,
     /// The places that have been tried.
     cleared: BTreeSet<u64>,
     answers: BTreeMap<u64, bool>,
@@ -44,6 +47,7 @@ pub(super) struct Probe {
     trial: Option<Trial>,
 }
 
+#[derive(Clone)]
 pub(super) enum Trial {
     Poison,
     /// These bytes are a text that may name a variant.
@@ -80,6 +84,10 @@ impl Probe {
 
     pub fn take_trial(&mut self) -> Option<Trial> {
         self.trial.take()
+    }
+
+    pub fn has_trial(&self) -> bool {
+        self.trial.is_some()
     }
 
     /// Whether the rest of a list may be left out. A tag's trial reads the value once for each variant.
@@ -193,6 +201,15 @@ pub(super) struct Errors {
     pub is_key_no_field: bool,
     pub has_duplicate: bool,
     pub missed: BTreeSet<&'static str>,
+    /// The message did not have the kind of item that was asked for.
+    pub has_wrong_item: bool,
+}
+
+impl Errors {
+    /// Whether the reading got as far as what was on trial.
+    pub fn show_a_trial(&self) -> bool {
+        self.refused_values + self.refused_keys > 0 || self.has_duplicate || self.has_wrong_item
+    }
 }
 
 pub(super) fn watch<T>(read: impl FnOnce() -> T) -> (T, Errors) {

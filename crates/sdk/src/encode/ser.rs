@@ -3,6 +3,7 @@
 //! The format calls itself human-readable, as serde's buffer for flattened fields and tagged enums always does.
 //! Otherwise a type such as `IpAddr` would be written in one form and read in the other.
 
+use super::de::Place;
 use super::probe::Probe;
 use super::shape::Shape;
 use super::{
@@ -12,10 +13,14 @@ use minicbor::Encoder;
 use minicbor::data::Tag;
 use serde::ser::{self, Serialize, Serializer};
 use std::hash::Hasher;
-use std::mem;
+use std::{any::type_name, mem, ops::Range, panic::Location, ptr};
 
 /// A shorter sequence would not win back a packed run's header.
 const SHORTEST_PACKED: usize = 16;
+/// A [brief](Probe::is_brief) writing keeps so many of a list's items, and the one that is on trial.
+const BRIEF_ITEMS: usize = 2;
+/// It leaves lists up to this length as they are.
+const LONGEST_WHOLE: usize = 1024;
 
 type Name = &'static str;
 type Done = Result<(), Failure>;
@@ -40,14 +45,22 @@ pub(super) fn poison(value: &impl Serialize, probe: &mut Probe) -> Result<Vec<u8
 
 struct Writer {
     cbor: Encoder<Vec<u8>>,
-    names: Vec<(Name, u32)>,
+    names: Vec<(Name, Place)>,
+    /// The addresses of the innermost value that is being written.
+    within: Range<usize>,
     shape: Shape,
     probe: Option<Probe>,
 }
 
 impl Writer {
     fn new(bytes: Vec<u8>, probe: Option<Probe>) -> Self {
-        Self { cbor: Encoder::new(bytes), names: Vec::new(), shape: Shape::default(), probe }
+        Self {
+            cbor: Encoder::new(bytes),
+            names: Vec::new(),
+            within: 0..0,
+            shape: Shape::default(),
+            probe,
+        }
     }
 
     fn value<T: Serialize + ?Sized>(&mut self, value: &T) -> Done {
@@ -55,15 +68,14 @@ impl Writer {
         Item { writer: self, run: None }.write(value, false)
     }
 
-    /// `place` says which field or variant it is.
-    fn name(&mut self, name: Name, place: u32) -> Done {
+    fn name(&mut self, name: Name, place: Place) -> Done {
         self.shape.add_name(name);
         self.cbor.tag(NAME)?;
         match self.names.iter().position(|known| std::ptr::eq(known.0, name) && known.1 == place) {
             Some(number) => self.cbor.u64(number as u64)?,
             None => {
                 self.names.push((name, place));
-                self.cbor.str(name)?.u32(place)?
+                self.cbor.str(name)?.u32(place.nth)?.u16(place.owner)?
             }
         };
         Ok(())
@@ -86,7 +98,7 @@ impl Writer {
     fn variant(&mut self, name: Name, nth: u32) -> Result<&mut Self, Failure> {
         self.probe.iter_mut().for_each(|probe| probe.on_variant(name));
         self.cbor.map(1)?;
-        self.name(name, nth)?;
+        self.name(name, Place { nth, owner: 0 })?;
         Ok(self)
     }
 
@@ -126,6 +138,9 @@ impl Item<'_> {
     #[inline]
     fn write<T: Serialize + ?Sized>(self, value: &T, is_key: bool) -> Done {
         let Self { writer, run } = self;
+        let start = ptr::from_ref(value).addr();
+        let len = if super::is_cow::<T>() { 0 } else { size_of_val(value) };
+        writer.within = start..start + len;
         let Some(probe) = &mut writer.probe else { return value.serialize(Item { writer, run }) };
         let Some(outer) = probe.enter::<T>(is_key) else {
             return Ok(writer.cbor.tag(POISON)?.ok()?);
@@ -246,7 +261,7 @@ impl<'a> Serializer for Item<'a> {
     }
 
     fn serialize_unit_variant(self, name: Name, nth: u32, variant: Name) -> Done {
-        self.writer.of_enum(name, nth).name(variant, nth)
+        self.writer.of_enum(name, nth).name(variant, Place { nth, owner: 0 })
     }
 
     fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: Name, value: &T) -> Done {
@@ -265,6 +280,13 @@ impl<'a> Serializer for Item<'a> {
     fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Done {
         self.writer.shape.add_type::<I>();
         let items = items.into_iter();
+        if let Some(probe) = &mut self.writer.probe
+            && probe.is_brief
+            && items.size_hint().0 > LONGEST_WHOLE
+        {
+            probe.has_cut = true;
+            return self.writer.array(None)?.brief_members(items);
+        }
         let may_stop = self.writer.probe.as_ref().is_some_and(|probe| !probe.has_enough());
         let mut parts = self.serialize_seq(exact_len(&items).filter(|_| !may_stop))?;
         for item in items {
@@ -314,11 +336,11 @@ impl<'a> Serializer for Item<'a> {
 
     // A hand-written `Serialize` may miscount its fields, which JSON and positional formats never notice.
     fn serialize_struct(self, name: Name, _: usize) -> Begun<'a> {
-        self.writer.of_type(name).map(None)
+        Ok(self.writer.of_type(name).map(None)?.owned_by(name, 0))
     }
 
     fn serialize_struct_variant(self, name: Name, nth: u32, variant: Name, _: usize) -> Begun<'a> {
-        self.writer.of_enum(name, nth).variant(variant, nth)?.map(None)
+        Ok(self.writer.of_enum(name, nth).variant(variant, nth)?.map(None)?.owned_by(name, nth))
     }
 }
 
@@ -329,6 +351,9 @@ struct Parts<'a> {
     written: usize,
     run: Option<Run>,
     may_flatten: bool,
+    owner: u16,
+    /// The addresses of the value whose parts these are.
+    within: Range<usize>,
     /// The shape of all that came before.
     outer: Shape,
     /// The sum of its members' shapes, since a hash table comes back in another order.
@@ -339,7 +364,46 @@ impl<'a> Parts<'a> {
     #[inline]
     fn new(writer: &'a mut Writer, len: Option<usize>) -> Self {
         let outer = mem::take(&mut writer.shape);
-        Self { writer, len, written: 0, run: None, may_flatten: false, outer, members: 0 }
+        let within = writer.within.clone();
+        Self {
+            writer,
+            len,
+            written: 0,
+            run: None,
+            may_flatten: false,
+            owner: 0,
+            within,
+            outer,
+            members: 0,
+        }
+    }
+
+    #[inline]
+    fn owned_by(self, name: Name, variant: u32) -> Self {
+        let mut owner = Shape::default();
+        owner.add_name(name);
+        Self { owner: (owner.finish() as u16).wrapping_add(variant as u16), ..self }
+    }
+
+    /// Shows the probe every item that could hold a new place, but leaves few in the message.
+    fn brief_members<I: Iterator<Item: Serialize>>(mut self, items: I) -> Done {
+        let is_number = type_name::<I::Item>()
+            .trim_start_matches('&')
+            .bytes()
+            .all(|it| it.is_ascii_alphanumeric());
+        let has_trial = |writer: &Writer| writer.probe.as_ref().is_some_and(Probe::has_trial);
+        for (nth, item) in items.enumerate() {
+            let (len, names) = (self.writer.cbor.writer().len(), self.writer.names.len());
+            if nth >= BRIEF_ITEMS && (is_number || has_trial(self.writer)) {
+                break;
+            }
+            self.member(&item)?;
+            if nth >= BRIEF_ITEMS && !has_trial(self.writer) {
+                self.writer.cbor.writer_mut().truncate(len);
+                self.writer.names.truncate(names);
+            }
+        }
+        self.finish()
     }
 
     #[inline]
@@ -403,12 +467,12 @@ impl<'a> Parts<'a> {
 
     fn field_name(&mut self, name: Name) -> Done {
         self.written += 1;
-        self.writer.name(name, self.written as u32 - 1)
+        self.writer.name(name, Place { nth: self.written as u32 - 1, owner: self.owner })
     }
 
     #[inline]
     fn finish(self) -> Done {
-        let Self { writer, len, written, run, may_flatten, outer, members } = self;
+        let Self { writer, len, written, run, may_flatten, outer, members, .. } = self;
         if may_flatten && let Some(probe) = &mut writer.probe {
             probe.end_map(written, &mut writer.cbor)?;
         }
@@ -452,6 +516,41 @@ parts!(SerializeSeq: serialize_element() = member);
 parts!(SerializeTuple: serialize_element() = element);
 parts!(SerializeTupleStruct: serialize_field() = unnamed_field);
 parts!(SerializeTupleVariant: serialize_field() = unnamed_field);
-parts!(SerializeMap: serialize_key() = key, serialize_value() = end_member);
 parts!(SerializeStruct: serialize_field(name) = field; skip_field);
 parts!(SerializeStructVariant: serialize_field(name) = field; skip_field);
+
+impl ser::SerializeMap for Parts<'_> {
+    type Ok = ();
+    type Error = Failure;
+
+    fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Done {
+        self.key(key)
+    }
+
+    fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Done {
+        self.end_member(value)
+    }
+
+    /// Fields of flattened structs may share a name. They differ in the code that writes them, or in where they lie.
+    #[track_caller]
+    fn serialize_entry<K: Serialize + ?Sized, V: Serialize + ?Sized>(
+        &mut self,
+        key: &K,
+        value: &V,
+    ) -> Done {
+        self.key(key)?;
+        if self.may_flatten && type_name::<K>() == "str" {
+            let address = Some(ptr::from_ref(value).addr())
+                .filter(|it| size_of_val(value) > 0 && self.within.contains(it));
+            self.writer.shape.write_u64(Location::caller().line().into());
+            self.writer
+                .shape
+                .write_u64(address.map_or(u64::MAX, |it| (it - self.within.start) as u64));
+        }
+        self.end_member(value)
+    }
+
+    fn end(self) -> Done {
+        self.finish()
+    }
+}

@@ -6,9 +6,9 @@ use crate::Error;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::any::type_name;
-use std::borrow::Cow;
 use std::mem::Discriminant;
 use std::ops::Range;
+use std::panic::{self, AssertUnwindSafe};
 
 /// Why another value could have been written just as this one was, if it could.
 pub(super) fn doubt<T: Serialize + DeserializeOwned>(
@@ -21,7 +21,7 @@ pub(super) fn doubt<T: Serialize + DeserializeOwned>(
         && probe::watch(|| drop(de::take::<T>(&poison))).1.refused_values > 1;
     let mut probe = Probe::resume(value);
     loop {
-        let bytes = ser::poison(value, &mut probe)?;
+        let bytes = write_trial(value, &mut probe)?;
         let doubt = match probe.take_trial() {
             Some(Trial::Poison) => {
                 untagged_inside::<T>(probe::watch(|| drop(de::take::<T>(&bytes))).1, may_root_retry)
@@ -51,6 +51,38 @@ pub(super) fn doubt<T: Serialize + DeserializeOwned>(
     }
 }
 
+/// Writes the value briefly, unless its type then refuses it, as one that checks its lists' lengths does.
+fn write_trial<T: Serialize + DeserializeOwned>(
+    value: &T,
+    probe: &mut Probe,
+) -> Result<Vec<u8>, Error> {
+    let mut brief = probe.clone();
+    (brief.is_brief, brief.has_cut) = (true, false);
+    let bytes = ser::poison(value, &mut brief)?;
+    let tells = || {
+        let (was_read, errors) = probe::watch(|| de::take::<T>(&bytes).is_ok());
+        was_read || errors.show_a_trial() && !brief.has_enough()
+    };
+    if !brief.has_trial() || !brief.has_cut || holds_without_a_panic(tells) {
+        *probe = brief;
+        return Ok(bytes);
+    }
+    probe.is_brief = false;
+    Ok(ser::poison(value, probe)?)
+}
+
+/// A type may assert that its lists' lengths agree. That is no fault of the program's, so nothing is printed.
+fn holds_without_a_panic(test: impl FnOnce() -> bool) -> bool {
+    if !cfg!(panic = "unwind") || std::thread::panicking() {
+        return false;
+    }
+    let hook = panic::take_hook();
+    panic::set_hook(Box::new(|_| ()));
+    let holds = panic::catch_unwind(AssertUnwindSafe(test));
+    panic::set_hook(hook);
+    holds.unwrap_or(false)
+}
+
 /// Only a type that tries one variant after another refuses the same poison twice.
 fn untagged_inside<T>(errors: Errors, may_root_retry: bool) -> Option<String> {
     let prefix = "data did not match any variant of untagged enum ";
@@ -69,9 +101,9 @@ fn untagged_inside<T>(errors: Errors, may_root_retry: bool) -> Option<String> {
     ))
 }
 
-/// The discriminant of any other type is a byte. `Cow`'s says nothing of what it holds.
+/// The discriminant of any other type is a byte.
 fn is_enum<T>() -> bool {
-    size_of::<Discriminant<T>>() > 1 && path_of::<T>() != path_of::<Cow<str>>()
+    size_of::<Discriminant<T>>() > 1 && !super::is_cow::<T>()
 }
 
 fn path_of<T>() -> &'static str {
@@ -103,5 +135,5 @@ fn has_twin<T: Serialize + DeserializeOwned>(bytes: &[u8], tag: Range<usize>) ->
 /// All that a message would say of the value that these bytes are read as.
 fn rewritten<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<(u64, [u8; 8])> {
     let bytes = encode_checked(&de::take::<T>(bytes).ok()?.value, Vec::new()).ok()?;
-    Some((digest(&bytes, &[]).ok()?, *bytes.last_chunk()?))
+    Some((digest(&bytes, &Default::default()).ok()?, *bytes.last_chunk()?))
 }
