@@ -109,6 +109,15 @@ pub enum Maker {
     Writer { tag: Option<String>, task: Option<u32>, modified_at: i64 },
 }
 
+/// Where a new file would go.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Destination {
+    /// None of its folders is a link.
+    pub url: Url,
+    /// So many levels above it, a file has the name of one of its folders. At 0, a folder has its own name.
+    pub blocked_above: Option<usize>,
+}
+
 /// A file system that a node has mounted.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Mount {

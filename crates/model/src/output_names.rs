@@ -75,7 +75,15 @@ impl OutputNames {
         self.files.insert(self.key(path.to_string_lossy().into()));
     }
 
-    fn key(&self, path: String) -> String {
+    /// Which part of a new file's path would have to change.
+    pub fn first_taken_part(&self, path: &str) -> Option<usize> {
+        let path = self.key(path.into());
+        let mut ends = path.match_indices('/').map(|(at, _)| at).chain([path.len()]);
+        ends.position(|end| self.is_taken(&path[..end], end == path.len()))
+    }
+
+    /// It is the same for paths that name one file.
+    pub fn key(&self, path: String) -> String {
         if self.ignores_case { path.to_lowercase() } else { path }
     }
 

@@ -24,7 +24,8 @@ use s3::S3Object;
 use std::ops::Range;
 use std::time::Duration;
 use tidewater_model::objects::{
-    Access, AllowedStore, LONGEST_LIST_BYTES, Maker, Mount, Object, StoreError, Url, Writer,
+    Access, AllowedStore, Destination, LONGEST_LIST_BYTES, Maker, Mount, Object, StoreError, Url,
+    Writer,
 };
 
 type Result<T> = std::result::Result<T, StoreError>;
@@ -147,6 +148,14 @@ impl Location {
         match &self.0 {
             Backend::S3(_) => Ok(()),
             Backend::Folder(folder) => on_thread(folder, |it| it.clean_up(writer)).await,
+        }
+    }
+
+    /// Only for a shared folder.
+    pub async fn resolve(&self) -> Result<Destination> {
+        match &self.0 {
+            Backend::S3(_) => Err(StoreError::Refused("S3 has no links to resolve".into())),
+            Backend::Folder(file) => on_thread(file, SharedFile::resolve).await,
         }
     }
 

@@ -143,9 +143,8 @@ impl<'a> StoreClient<'a> {
         let is_agreed = silence.is_none() && (refusals.len() > 1 || fault.is_none());
         let unavailable = match fault {
             Some(unmounted @ StoreError::Unmounted(_)) => unmounted,
-            fault => {
-                StoreError::Unavailable(fault.map_or("no node is up".into(), |it| it.to_string()))
-            }
+            Some(fault) => StoreError::Unavailable(fault.to_string()),
+            None => StoreError::Node("no node is up".into()),
         };
         Err(refusals.pop().filter(|_| is_agreed).or(silence).unwrap_or(unavailable))
     }

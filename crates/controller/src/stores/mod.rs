@@ -1,5 +1,6 @@
 //! The leader's work in users' stores, all of which it has nodes do.
 
+mod candidates;
 mod claims;
 mod client;
 mod lanes;

@@ -32,7 +32,7 @@ impl StoreClient<'_> {
         let mut nodes = self.nodes();
         nodes.truncate(MOST_SURVEYED);
         if nodes.is_empty() {
-            return Err(StoreError::Unavailable("no node is up".into()));
+            return Err(StoreError::Node("no node is up".into()));
         }
         let majority = nodes.len() / 2 + 1;
         let ask = |node: String| async move {

@@ -3,14 +3,16 @@
 //! Invariant: no two files of a job or an array get one name, under any leader. Tasks choose in the order in
 //! which they succeeded, which the catalog has, and their files are final by then.
 
+use super::candidates::{Candidate, Name};
 use super::claims::Claim;
-use super::client::Result;
+use super::client::{Result, odd_reply};
 use super::publishing::Publisher;
 use crate::output::Files;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{cell::OnceCell, path::Path};
-use tidewater_model::objects::{Maker, StoreError, Url};
-use tidewater_model::output_names::{OutputNames, author, with_suffix};
+use tidewater_model::objects::{Destination, Maker, StoreError, Url};
+use tidewater_model::output_names::{OutputNames, author};
+use tidewater_protocol::wire::stores::{StoreOp, StoreReply};
 
 /// How often the store is asked about one name, whatever it answers.
 const MOST_ROUNDS: usize = 8;
@@ -44,13 +46,8 @@ pub(super) struct Wish {
     pub among_tasks: String,
 }
 
-/// Where one file may go, relative to the output folder.
-pub(super) struct Name {
-    thread: u64,
-    /// If its task were the only one.
-    alone: String,
-    pub among_tasks: String,
-}
+/// Those of each of a task's files, and of all together.
+type Names = (Vec<Name>, OutputNames);
 
 /// Whose the file is that a store has under some name.
 #[derive(PartialEq)]
@@ -63,8 +60,8 @@ enum Owner {
 
 impl Publisher<'_> {
     /// Keeps the files from giving orders in the user's own folders.
-    pub(super) async fn guard_names(&self, files: &[Wish]) -> Result<Vec<Name>> {
-        let (mut is_users, mut names) = (BTreeMap::new(), Vec::new());
+    pub(super) async fn guard_names(&self, files: &[Wish]) -> Result<Names> {
+        let (mut is_users, mut names) = (BTreeMap::new(), Names::default());
         let ignores_case = tokio::task::block_in_place(|| differ_only_in_case(files))
             && self.client.ignores_case(self.folder).await?;
         for _ in 0..MOST_ROUNDS {
@@ -88,7 +85,7 @@ impl Publisher<'_> {
         files: &[Wish],
         known: &BTreeMap<String, bool>,
         ignores_case: bool,
-    ) -> (Vec<Name>, BTreeSet<String>) {
+    ) -> (Names, BTreeSet<String>) {
         let (mut alone, mut among_tasks, mut unknown) =
             (OutputNames::new(ignores_case), OutputNames::new(ignores_case), BTreeSet::new());
         // S3 has no folders, and no shell looks there. 8d25f939 guarded none, and its jobs keep to that.
@@ -108,12 +105,16 @@ impl Publisher<'_> {
             unknown.extend(first_unknown.into_inner());
             parts.expect("it was chosen once before").join("/")
         };
-        let names = Vec::from_iter(files.iter().map(|wish| Name {
-            thread: wish.thread,
-            alone: guard(&mut alone, &wish.own, wish.thread),
-            among_tasks: guard(&mut among_tasks, &wish.among_tasks, wish.thread),
+        let mut names = Vec::from_iter(files.iter().map(|wish| {
+            Name::new(
+                format!(".{}", author(self.target.task, wish.thread)),
+                guard(&mut alone, &wish.own, wish.thread),
+                guard(&mut among_tasks, &wish.among_tasks, wish.thread),
+            )
         }));
-        (names, unknown)
+        drop(alone);
+        Name::assign_turns(&mut names, &among_tasks);
+        ((names, among_tasks), unknown)
     }
 
     /// A task replaces what its index has published in an earlier run, and never what another index has.
@@ -121,44 +122,61 @@ impl Publisher<'_> {
     pub(super) async fn claim_url(
         &self,
         name: &Name,
-        taken: &BTreeSet<String>,
+        taken: &OutputNames,
     ) -> Result<(Url, Option<Claim<'_>>)> {
-        let Some(task) = self.target.task else {
-            let url = self.url_of(&name.among_tasks)?;
+        if self.target.task.is_none() {
+            let url = self.resolve(&name.among_tasks).await?.url;
             return self.outlast_rivals(&url).await.and(Ok((url, None)));
-        };
-        let suffix = format!(".{}", author(Some(task), name.thread));
-        let set_apart = |name: &str| {
-            let (folders, last) = name.split_at(name.rfind('/').map_or(0, |at| at + 1));
-            format!("{folders}{}", with_suffix(last, &suffix))
-        };
-        let is_for_it =
-            |candidate: &String| *candidate == name.among_tasks || !taken.contains(candidate);
-        let mut candidate = name.among_tasks.clone();
-        // Its earlier file may be under either name, whichever is free by now.
-        for earlier in [set_apart(&name.alone), name.alone.clone()] {
-            let is_tried_anyway = earlier == name.alone && earlier == candidate;
-            if is_for_it(&earlier)
-                && !is_tried_anyway
-                && self.owner(&earlier, &suffix).await? == Owner::ThisTask
-            {
-                candidate = earlier;
-                break;
-            }
         }
+        let none_left =
+            || StoreError::Refused(format!("other tasks have every name for {:?}", name.alone));
+        let mut candidate = self.first_candidate(name, taken).await?;
         for _ in 0..MOST_ROUNDS {
-            let url = self.url_of(&candidate)?;
-            if is_for_it(&candidate) {
-                let claim =
-                    self.client.leader.stores.claims.take(&self.client.stores.access, &url).await;
-                self.outlast_rivals(&url).await?;
-                if self.owner(&candidate, &suffix).await? != Owner::Another {
-                    return Ok((url, Some(claim)));
-                }
+            let Destination { url, blocked_above } = self.resolve(&candidate.path()).await?;
+            let part = candidate.last_part().saturating_sub(blocked_above.unwrap_or(0));
+            let claim =
+                self.client.leader.stores.claims.take(&self.client.stores.access, &url).await;
+            self.outlast_rivals(&url).await?;
+            let found = candidate.path_up_to(part);
+            // If what blocks it is the user's, the store says what is wrong.
+            let gives_way = blocked_above.is_some()
+                && matches!(self.maker(&self.url_of(&found)?).await?, Maker::Writer { .. });
+            if !gives_way && self.owner(&found, &name.suffix).await? != Owner::Another {
+                return Ok((url, Some(claim)));
             }
-            candidate = set_apart(&candidate);
+            candidate = candidate.next(part, taken).ok_or_else(none_left)?;
         }
-        Err(StoreError::Refused(format!("other tasks have every name for {:?}", name.alone)))
+        Err(none_left())
+    }
+
+    /// Its earlier file may be under either name, whichever is free by now.
+    async fn first_candidate<'a>(
+        &self,
+        name: &'a Name,
+        taken: &OutputNames,
+    ) -> Result<Candidate<'a>> {
+        let alone = Candidate::new(name, &name.alone);
+        for earlier in [alone.clone().set_apart(alone.last_part()), alone] {
+            let path = earlier.path();
+            let is_tried_anyway = path == name.alone && path == name.among_tasks;
+            if earlier.is_open(taken)
+                && !is_tried_anyway
+                && self.owner(&path, &name.suffix).await? == Owner::ThisTask
+            {
+                return Ok(earlier);
+            }
+        }
+        Ok(Candidate::new(name, &name.among_tasks))
+    }
+
+    /// Claims and open uploads are compared by URL, so each file must have only one.
+    async fn resolve(&self, name: &str) -> Result<Destination> {
+        let url = self.url_of(name)?;
+        if url.bucket().is_some() {
+            return Ok(Destination { url, blocked_above: None });
+        }
+        let reply = self.client.call(&url, StoreOp::Resolve).await?;
+        if let StoreReply::Destination(found) = reply { Ok(found) } else { Err(odd_reply()) }
     }
 
     fn url_of(&self, name: &str) -> Result<Url> {

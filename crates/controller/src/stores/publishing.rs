@@ -17,7 +17,7 @@ use crate::records::Publication;
 use crate::store::Segment;
 use futures::FutureExt;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 use tidewater_model::objects::{Maker, StoreError, Url};
 use tidewater_model::{JobId, JobRef, ThreadId, api::OutputFile};
 use tidewater_protocol::wire::stores::{Source, StoreOp, StoreReply};
@@ -87,8 +87,8 @@ impl Publisher<'_> {
         let (names, files): (Vec<_>, Vec<_>) =
             tokio::task::block_in_place(choose)?.into_iter().unzip();
         drop(listing);
-        let (names, segments) = (self.guard_names(&names).await?, &segments);
-        let taken = &BTreeSet::from_iter(names.iter().map(|name| name.among_tasks.clone()));
+        let (names, taken) = self.guard_names(&names).await?;
+        let (taken, segments) = (&taken, &segments);
         let rest = names.into_iter().zip(files).skip(before.published_files);
         let rest = Vec::from_iter(rest.map(|(name, (about, file))| async move {
             let (url, _claim) = self.claim_url(&name, taken).await?;

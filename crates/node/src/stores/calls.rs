@@ -57,6 +57,7 @@ async fn carry_out(
             location.complete(upload, parts, folder_modes).await.and(Ok(Done))
         }
         StoreOp::Abort { upload } => location.abort(upload).await.and(Ok(Done)),
+        StoreOp::Resolve => location.resolve().await.map(StoreReply::Destination),
         StoreOp::Maker => location.maker().await.map(StoreReply::Maker),
         StoreOp::PutPart { upload, nth, offset, contents } => {
             match gather(node, flow, contents).await {

@@ -17,7 +17,7 @@ use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::{fs::File, ops::Range};
-use tidewater_model::objects::{Maker, Mount, Object, StoreError, Url, Writer};
+use tidewater_model::objects::{Destination, Maker, Mount, Object, StoreError, Url, Writer};
 
 /// A writer's unfinished files lie in a folder that is named by its tag between these.
 const PARTIAL: [&str; 2] = [".tidewater-", ".partial"];
@@ -185,6 +185,27 @@ impl SharedFile {
             true => Ok(()),
             false => Err(not_mounted(&self.url)),
         })
+    }
+
+    pub fn resolve(&self) -> io::Result<Destination> {
+        let (root, path) = (self.open_root()?, self.path_of(&self.url));
+        for (levels, folder) in path.ancestors().enumerate().skip(1) {
+            let real = match afresh(&root, folder, || root.canonicalize(folder)) {
+                Err(it) if matches!(it.raw_os_error(), Some(libc::ENOENT | libc::ENOTDIR)) => {
+                    continue;
+                }
+                real => Path::new(".").join(real?),
+            };
+            let blocked_above = match root.metadata(&real)?.is_dir() {
+                true => root.is_dir(&path).then_some(0),
+                false => Some(levels),
+            };
+            let rest = path.strip_prefix(folder).expect("it is an ancestor");
+            let real = PathBuf::from_iter(real.join(rest).iter().skip(1));
+            let url = real.to_str().and_then(|it| self.root.join(it).ok());
+            return Ok(Destination { url: url.unwrap_or_else(|| self.url.clone()), blocked_above });
+        }
+        Err(not_mounted(&self.url))
     }
 
     pub fn maker(&self) -> io::Result<Maker> {

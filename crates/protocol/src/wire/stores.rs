@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{mem, ops::Range, time::Duration};
 use tidewater_model::TenantId;
-use tidewater_model::objects::{Access, Maker, Mount, Object, Url, Writer};
+use tidewater_model::objects::{Access, Destination, Maker, Mount, Object, Url, Writer};
 
 /// One attempt, which any node can make.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +36,7 @@ pub enum StoreOp {
         from: Vec<String>,
     },
     Maker,
+    Resolve,
     Begin {
         mode: u16,
     },
@@ -65,6 +66,7 @@ pub enum StoreReply {
     /// The node's name for the file system that has the writer's folder.
     Place(String),
     Maker(Maker),
+    Destination(Destination),
     Done,
     /// No replica that was named gave a chunk, so look for it anew.
     NoChunk,
