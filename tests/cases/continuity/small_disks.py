@@ -1,4 +1,4 @@
-"""A cluster of two nodes, each with a disk of 800 MiB that only it can see."""
+"""A cluster of two nodes, each with a small disk that only it can see."""
 from pathlib import Path
 
 from rig import Cluster, build
@@ -6,9 +6,9 @@ from rig import Cluster, build
 FILLER = build(Path(__file__).with_name("disk-filler.c"))
 
 
-def with_small_disks():
+def with_small_disks(mib=800):
     cluster = Cluster(nodes=2, cpus=1)
     for node in cluster.nodes:
         (cluster.folder / node).mkdir()
-        cluster.wrappers[node] = ["unshare", "-m", "sh", "-c", 'mount -t tmpfs -o size=800m disk "$0" && exec "$@"', cluster.folder / node]
+        cluster.wrappers[node] = ["unshare", "-m", "sh", "-c", f'mount -t tmpfs -o size={mib}m disk "$0" && exec "$@"', cluster.folder / node]
     return cluster

@@ -5,11 +5,13 @@ from file_steps import await_line, fetches_whole, info, start
 from rig import Cluster, until, verdict
 
 with Cluster(nodes=2, cpus=2) as cluster:
-    cluster.call("tenant", "set", "default", "--max-memory", "400MiB")
+    cluster.call("tenant", "set", "default", "--max-memory", "400MiB", "--max-threads", 1)
     # While this one runs, none can have its second step.
     blocker = start(cluster, "allocate 60 say held sleep 600")
     await_line(cluster, blocker, "held")
-    jobs = [start(cluster, "write result 1 allocate 100 say held allocate 250 say grown sleep 600", "--queue") for _ in range(3)]
+    jobs = [start(cluster, "write result 1 allocate 100 say held sleep 8 allocate 250 say grown sleep 600", "--queue") for _ in range(3)]
+    # They start together, since one that waited for quota would keep the others queued.
+    cluster.call("tenant", "set", "default", "--max-threads", 100)
     for job in jobs:
         await_line(cluster, job, "held")
     cluster.call("cancel", blocker)

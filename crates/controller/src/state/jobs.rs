@@ -156,7 +156,7 @@ impl State {
         // A job from the queue waits for quota throughout, and any other for what it had before a loss.
         let had_bytes = tally.recoveries.min(1) * account.meter.peak_bytes;
         self.ledger.set_patience(id, history.start.map_or(had_bytes, |_| u64::MAX));
-        self.ledger.set_may_give_way(id, self.may_run_on(id));
+        self.ledger.set_may_give_way(id, self.may_give_way(id));
         self.ledger.set_admitted_with(id, *nodes);
         self.ledger.set_remains(id, tally.exited * job.bare_bytes());
         let has_new_loss = history.recoveries != tally.recoveries;

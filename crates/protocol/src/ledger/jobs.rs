@@ -5,7 +5,7 @@
 //! Invariants:
 //! - A job that would itself pass the quota never waits so.
 //! - Jobs do not wait for one another. Of those that would, the one that holds most *gives way*: it goes to disk,
-//!   where it holds no quota. It is refused only if it cannot.
+//!   where it holds no quota. It is refused only if none of them can.
 //! - What a job held when it lost threads goes to no other job until it has had that again, or has had
 //!   the time to.
 
@@ -147,7 +147,8 @@ impl Ledger {
         self.quota_waits.insert((want.tenant, want.job), wait);
 
         let stuck = self.deadlocked(want.tenant, now).into_iter();
-        let largest = stuck.map(|job| (self.pinned(job).bytes, job)).max();
+        let largest =
+            stuck.map(|job| ((self.jobs[&job].may_give_way, self.pinned(job).bytes), job)).max();
         if largest.is_none_or(|it| it.1 != want.job) {
             return true;
         }

@@ -40,12 +40,34 @@ impl State {
     }
 
     fn give_way(&mut self, job: JobId, need: Amount) {
-        if self.may_run_on(job) && self.jobs[&job].history.giving_way.is_none() {
+        if self.may_give_way(job) && self.jobs[&job].history.giving_way.is_none() {
             tracing::info!(%job, "job gives way to its tenant's others");
             self.ledger.keep_only_for(|other| other != job);
             self.set_giving_way(job, Some(need));
             self.suspend_whole(job);
         }
+    }
+
+    pub(in crate::state) fn may_give_way(&self, job: JobId) -> bool {
+        self.may_run_on(job) && !self.memory.too_large_for_disks.contains(&job)
+    }
+
+    /// A job that the disks cannot take runs on. Then another gives way, or one is refused.
+    pub(super) fn excuse_unsaved_jobs(&mut self) {
+        self.memory.too_large_for_disks.retain(|&job| self.directory.tally(job).is_some());
+        let loads = self.nodes.values().flat_map(|node| &node.report.jobs);
+        let unsaved = loads.filter(|it| it.unsaved_threads > 0 && it.lacks_disk).map(|it| it.job);
+        for job in Vec::from_iter(unsaved) {
+            if self.is_running(job) && self.need_to_come_back(job).is_some() {
+                self.memory.too_large_for_disks.insert(job);
+                self.bring_back(job);
+            }
+        }
+    }
+
+    fn bring_back(&mut self, job: JobId) {
+        self.set_giving_way(job, None);
+        self.directory.call_off_suspension(job);
     }
 
     pub(super) fn bring_jobs_back(&mut self) {
@@ -60,8 +82,7 @@ impl State {
         oldest_first.sort_by_key(|it| it.0);
         for (_, job, need) in oldest_first {
             if self.ledger.may_come_back(job, need) {
-                self.set_giving_way(job, None);
-                self.directory.call_off_suspension(job);
+                self.bring_back(job);
             }
         }
     }

@@ -38,6 +38,8 @@ pub(super) struct Memory {
     /// Since when requests have been waiting.
     short_since: Option<Duration>,
     hopeless: BTreeSet<(JobId, NodeId)>,
+    /// Jobs that were to give way, and for which the disks had no room.
+    too_large_for_disks: BTreeSet<JobId>,
     /// Since when each job has had a thread that lacks room on the nodes.
     lacks_room_since: BTreeMap<JobId, Duration>,
     /// See [`Snapshot::too_large_for_now`].
@@ -106,6 +108,7 @@ impl State {
         if self.now >= self.memory.next_review {
             self.memory.next_review = self.now + REVIEW_EVERY;
             self.bring_jobs_back();
+            self.excuse_unsaved_jobs();
             self.give_way_to_jobs_without_room();
             self.review_orders();
         }
