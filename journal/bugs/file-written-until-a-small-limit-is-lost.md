@@ -6,7 +6,7 @@
 
 **Cause.** A thread accepted its first 48 MiB unasked, and those could not be delivered.
 
-**Fix.** Once a thread's results outgrow what its tenant had left at the job's start, it asks the leader what is free now, and logs the answer. A write that does not fit gets `EDQUOT` (`storage_limit.rs`).
+**Fix.** Once a thread's results outgrow half of what its tenant had left at the job's start, it asks the leader what is free now, and logs the answer. A write that does not fit gets `EDQUOT` (`storage_limit.rs`).
 
 **Test.** `tests/cases/files/file-written-until-a-small-limit-is-lost.py`, with three limits.
 

@@ -77,6 +77,10 @@ impl Output {
         offset <= self.stored.offset
     }
 
+    pub fn end(&self) -> u64 {
+        self.written
+    }
+
     /// The offset at which any unfinished line begins.
     pub fn end_of_lines(&self) -> u64 {
         self.whole

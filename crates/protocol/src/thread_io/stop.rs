@@ -62,6 +62,15 @@ impl ThreadIo {
         !self.output.is_stored()
     }
 
+    /// All that it has written. That follows from its history alone.
+    pub fn output_bytes(&self) -> u64 {
+        self.output.end()
+    }
+
+    pub fn unstored_output_bytes(&self) -> u64 {
+        self.output.buffered_bytes()
+    }
+
     /// Whether a replay has strayed.
     pub fn is_broken(&self) -> bool {
         self.life == Life::Broken

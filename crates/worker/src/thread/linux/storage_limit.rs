@@ -1,31 +1,35 @@
 //! Refuses a write to a result that would not fit its tenant's storage.
 //!
 //! Files in memory count as storage only once they are delivered, which is too late to refuse them. So a thread
-//! asks the leader once its results outgrow what its tenant had left at the job's start. A file that has
+//! asks the leader once its results outgrow half of what its tenant had left at the job's start. A file that has
 //! stored a chunk needs none of this, since each chunk leaves room for the rest.
 
+use super::tree::{Node, delivered_name};
 use crate::thread::{Outcome, Stop, Thread, ready};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::task::Poll;
 use tidewater_model::Behaviour;
 use tidewater_model::units::Size;
-use tidewater_protocol::chunks::{CHUNK_BYTES, NoRoom};
+use tidewater_protocol::chunks::{CHUNK_BYTES, LARGEST_FILE_BYTES, NoRoom, Place};
 use tidewater_protocol::thread_io::Effects;
 use tidewater_protocol::wire::chunks::ChunkEvent;
 use tidewater_protocol::wire::worker::Event;
 
 /// Room is left for so much printing, as of why the write failed.
 const LAST_WORDS_BYTES: u64 = 16 << 10;
-/// The controllers' records add less than this part to a file, and this much more.
+/// The controllers' records add less than this part to a file.
 const FRAMING_DIVISOR: u64 = 1024;
-const FILE_FRAMING_BYTES: u64 = 64;
+const RECORD_BYTES: u64 = 32;
+/// What a new file's records are taken for, until they are counted.
+const NEW_FILE_BYTES: u64 = 1024;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct StorageLimit {
     /// So much more may be written before the results are counted again.
     unchecked_bytes: u64,
+    /// What it had printed and named by the last count. More of that also uses up `unchecked_bytes`.
+    counted_side_bytes: u64,
     /// What the tenant had left when the leader was last asked.
     free_bytes: Option<u64>,
     #[serde(skip)]
@@ -42,20 +46,21 @@ impl Thread {
     ) -> Outcome {
         let limit = self.program.job.storage_bytes.filter(|_| self.behaves_as(Behaviour::V3));
         let Some(first_free_bytes) = limit else { return Ok(0) };
-        let end_of_old = self.contents(file).len.min(self.contents(file).capacity());
-        let more_bytes = range.end.saturating_sub(range.start.max(end_of_old));
-        let StorageLimit { unchecked_bytes, free_bytes, .. } = self.system.additions.storage_limit;
-        if more_bytes <= unchecked_bytes || self.done_bytes() > 0 {
+        let more_bytes = self.growth_in_memory(file, range);
+        let side_bytes =
+            self.io.output_bytes() + self.state.process.tree.files_made * NEW_FILE_BYTES;
+        let StorageLimit { unchecked_bytes, counted_side_bytes, free_bytes, .. } =
+            self.system.additions.storage_limit;
+        let uncounted_bytes = more_bytes + side_bytes.saturating_sub(counted_side_bytes);
+        if more_bytes == 0 || uncounted_bytes <= unchecked_bytes || self.done_bytes() > 0 {
             return Ok(more_bytes);
         }
-        let files = BTreeSet::from_iter(self.files_to_deliver());
-        let held_bytes: u64 =
-            files.iter().map(|&it| self.bytes_in_memory(it) + FILE_FRAMING_BYTES).sum();
         let is_stored = self.system.chunks.as_ref().is_some_and(|it| it.cache.has_stored(file));
-        let bytes = held_bytes + more_bytes;
+        let bytes = self.delivery_bytes() + more_bytes;
         let bytes = bytes + bytes / FRAMING_DIVISOR + LAST_WORDS_BYTES;
-        let mut free_bytes = free_bytes.unwrap_or(first_free_bytes);
-        if bytes > free_bytes && files.contains(&file) && !is_stored {
+        let unasked_bytes = (first_free_bytes / 2).saturating_sub(self.io.output_bytes());
+        let mut free_bytes = free_bytes.unwrap_or(unasked_bytes);
+        if bytes > unasked_bytes && !is_stored && self.files_to_deliver().any(|it| it == file) {
             free_bytes = self.ask_for_free_storage(bytes, fx)?;
             if bytes > free_bytes {
                 self.refuse_write(NoRoom::Quota(format!(
@@ -67,7 +72,34 @@ impl Thread {
         }
         self.system.additions.storage_limit.unchecked_bytes =
             more_bytes + free_bytes.saturating_sub(bytes) / 2;
+        self.system.additions.storage_limit.counted_side_bytes = side_bytes;
         Ok(more_bytes)
+    }
+
+    /// A gap in its blocks is delivered as zeros, and so is the rest of a chunk that has changed.
+    fn growth_in_memory(&mut self, file: u64, range: Range<u64>) -> u64 {
+        let end_of_old = self.contents(file).len.min(self.contents(file).capacity());
+        if range.end <= end_of_old || range.end > LARGEST_FILE_BYTES {
+            return 0;
+        }
+        if !self.is_large(file, range.end) {
+            return range.end - end_of_old;
+        }
+        let last = Place::at(file, range.end - 1);
+        let has_frame =
+            self.system.chunks.as_ref().is_some_and(|it| it.cache.memory(last).is_some());
+        let needs_frame = !has_frame && range.end > self.contents(file).capacity();
+        range.end - range.start.max(end_of_old) + if needs_frame { CHUNK_BYTES } else { 0 }
+    }
+
+    /// What its results would take from its memory. Each has up to three records with its name.
+    fn delivery_bytes(&self) -> u64 {
+        let of_name = |(path, node): (&String, &Node)| {
+            let Node::Written(file) = *node else { return None };
+            let name = delivered_name(path, &self.program.files.inputs)?;
+            Some(self.bytes_in_memory(file) + 3 * (RECORD_BYTES + name.len() as u64))
+        };
+        self.state.process.tree.made.iter().filter_map(of_name).sum()
     }
 
     pub(super) fn use_storage(&mut self, bytes: u64) {
@@ -85,7 +117,7 @@ impl Thread {
         let limit = &mut self.system.additions.storage_limit;
         let heard_bytes = match limit.answer {
             _ if self.io.is_replaying_an_answer() => 0,
-            Some(answer) => ready(answer)?,
+            Some(answer) => ready(answer)?.saturating_sub(self.io.unstored_output_bytes()),
             None => {
                 limit.answer = Some(Poll::Pending);
                 fx.events.push(Event::Chunks(ChunkEvent::FindRoom { wanted_bytes }));
