@@ -8,6 +8,6 @@
 
 **Fix.** The supervisor looks ten times a second, and stops etcd if its log or database is gone. The member then joins with an empty disk.
 
-**Test.** `tests/cases/upkeep/health-overlooks-a-deleted-etcd-folder.py`.
+**Test.** `tests/cases/operator/health-overlooks-a-deleted-etcd-folder.py`.
 
 **Cost.** None.

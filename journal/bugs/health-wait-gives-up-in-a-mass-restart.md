@@ -8,6 +8,6 @@
 
 **Fix.** If only nodes that are down declare one, that is a risk like any other.
 
-**Test.** `tests/cases/upkeep/health-wait-gives-up-in-a-mass-restart.py`.
+**Test.** `tests/cases/operator/health-wait-gives-up-in-a-mass-restart.py`.
 
 **Cost.** None.

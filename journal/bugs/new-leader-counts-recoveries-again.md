@@ -8,6 +8,6 @@
 
 **Fix.** An inherited session counts from its first report to this leader. That holds for all the nodes' counters.
 
-**Test.** `tests/cases/upkeep/new-leader-counts-recoveries-again.py`.
+**Test.** `tests/cases/operator/new-leader-counts-recoveries-again.py`.
 
 **Cost.** What a node does while there is no leader is not counted.

@@ -8,6 +8,6 @@
 
 **Fix.** A member that finds the cluster full removes those that its flags do not list. It removes none otherwise, so one with stale flags cannot shrink the cluster. `health` compares etcd's own list with its own.
 
-**Test.** `tests/cases/upkeep/head-at-a-new-address-leaves-a-dead-voter.py`.
+**Test.** `tests/cases/operator/head-at-a-new-address-leaves-a-dead-voter.py`.
 
 **Cost.** `health` asks each member one more question.

@@ -8,6 +8,6 @@
 
 **Fix.** The catalog is asked which of that release's tasks succeeded with a file of that name at that time. Sparing every unmarked file was rejected, since a rerun of a whole array would then leave all its old results.
 
-**Test.** `tests/cases/upkeep/rerun-after-the-upgrade-replaces-anothers-result.py`.
+**Test.** `tests/cases/operator/rerun-after-the-upgrade-replaces-anothers-result.py`.
 
 **Cost.** This needs the old array's records, so it ends with `rm`, and it trusts the store's clock to within 5 s.

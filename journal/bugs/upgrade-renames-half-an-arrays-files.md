@@ -8,6 +8,6 @@
 
 **Fix.** A job that an earlier release admitted guards no folder, as then.
 
-**Test.** `tests/cases/upkeep/upgrade-renames-half-an-arrays-files.py`.
+**Test.** `tests/cases/operator/upgrade-renames-half-an-arrays-files.py`.
 
 **Cost.** Such a job can still replace its user's dot files.

@@ -8,6 +8,6 @@
 
 **Fix.** A change of the list applies to every job that has not ended, and restarts the publishing of those that it affects.
 
-**Test.** `tests/cases/upkeep/withdrawn-store-stays-open-to-queued-jobs.py`.
+**Test.** `tests/cases/operator/withdrawn-store-stays-open-to-queued-jobs.py`.
 
 **Cost.** Such a job fails when it next needs the store. A node that already serves a job's inputs goes on reading the versions that were listed.

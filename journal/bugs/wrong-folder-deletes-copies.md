@@ -8,6 +8,6 @@
 
 **Fix.** The leader knows each node's disk. It does not admit a node on another's, while either has copies, and the node logs whose it is. A name in the folder was considered, but would not have covered folders from before the upgrade.
 
-**Test.** `tests/cases/upkeep/renamed-nodes-delete-their-data.py` and `swapped-folders-delete-large-files.py`.
+**Test.** `tests/cases/operator/renamed-nodes-delete-their-data.py` and `swapped-folders-delete-large-files.py`.
 
 **Cost.** A node that is renamed without a drain waits until its copies have been made elsewhere.

@@ -3,7 +3,7 @@
 use crate::{NodeId, SessionId};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeSpec {
     pub name: String,
     /// `host:port`, as other nodes and controllers reach it.
@@ -63,7 +63,7 @@ pub struct LinkMemoryName {
 }
 
 /// A node's processor.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Cpu {
     /// A hash of the vendor, model and features.
     pub kind: u64,

@@ -7,7 +7,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
 use std::collections::BTreeSet;
-use tidewater_model::{Cpu, JobId, Member, NodeId, NodeSpec, SessionId, ThreadId, ThreadKey};
+use tidewater_model::{JobId, Member, NodeId, NodeSpec, SessionId, ThreadId, ThreadKey};
 use tidewater_protocol::entry::Holder;
 use tidewater_protocol::holders::{Roster, as_holder, note_failure};
 
@@ -172,16 +172,9 @@ impl World {
 fn member(id: u32, has_rack: bool) -> Member {
     let spec = NodeSpec {
         name: format!("node-{id}"),
-        address: String::new(),
         machine: id.to_string(),
         rack: if has_rack { (id % 2).to_string() } else { String::new() },
-        cpus: 1.0,
-        memory_bytes: 0,
-        link_bits_per_s: None,
-        cpu: Cpu { kind: 0, level: 1, can_mask: false },
-        pid: 0,
-        disk: 0,
-        boot: 0,
+        ..NodeSpec::default()
     };
     Member { id: NodeId(id), session: Some(SessionId(1)), draining: false, forgotten: false, spec }
 }

@@ -305,7 +305,7 @@ fn affinity(key: ThreadKey, node: NodeId, part: f64) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use tidewater_model::{Cpu, JobId, NodeSpec, SessionId, ThreadId};
+    use tidewater_model::{JobId, NodeSpec, SessionId, ThreadId};
 
     pub(super) fn roster(nodes: &[(&str, bool)]) -> Roster {
         let mut roster = Roster::new(true);
@@ -316,16 +316,8 @@ mod tests {
             forgotten: false,
             spec: NodeSpec {
                 name: format!("node-{id}"),
-                address: String::new(),
                 machine: machine.into(),
-                rack: String::new(),
-                cpus: 1.0,
-                memory_bytes: 0,
-                link_bits_per_s: None,
-                cpu: Cpu { kind: 0, level: 1, can_mask: false },
-                pid: 0,
-                disk: 0,
-                boot: 0,
+                ..NodeSpec::default()
             },
         }));
         roster
