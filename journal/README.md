@@ -192,6 +192,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Nodes that were stopped in turn, or with no leader, saved nothing](bugs/nodes-stopped-in-turn-save-nothing.md)
 - [A voided delivery of 7a560f1 had lost a file's name](bugs/voided-delivery-has-lost-a-name.md)
 - [Results that had been accepted still passed a small limit](bugs/accepted-results-pass-a-small-limit.md)
+- [A rank that could not be saved hung once it had printed 16 MB](bugs/unsaved-rank-that-prints-hangs.md)
 - [A file that was written until `EDQUOT` was lost](bugs/file-written-until-the-limit-is-lost.md)
 - [A head that was replaced at a new address left a dead voter](bugs/replaced-head-leaves-a-dead-voter.md)
 - [A job whose large file was lost still showed as a success](bugs/job-with-a-lost-file-shows-success.md)

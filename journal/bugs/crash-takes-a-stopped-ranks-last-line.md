@@ -20,4 +20,4 @@
 | the default, which soon changes to `job` | about 0.2 s | 2.3 s |
 | `thread` | 0.2 s | 6 to 9 s |
 
-**What is left.** A round cannot wait for room in a full log, so it logs no lines then.
+**What is left.** A round cannot wait for room in a log that is half full, so it logs no lines then.

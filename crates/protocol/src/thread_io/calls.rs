@@ -11,7 +11,6 @@ use super::log::Entry;
 use super::outbox::Admission;
 use super::post::Key;
 use super::{Effects, MailError, ThreadIo};
-use crate::job_recovery::Mode;
 use crate::wire::control::Stream;
 use crate::wire::worker::{Event, Need};
 use std::task::{Poll, ready};
@@ -68,9 +67,6 @@ impl ThreadIo {
                 io.inbox.push_own(key, bytes);
                 io.note_news(fx);
                 return Poll::Ready(Ok(()));
-            }
-            if io.mode() != Mode::Job && io.has_lines_to_log() {
-                ready!(io.make_room_in_log(fx));
             }
             ready!(io.mark_before_send(fx));
             ready!(io.mark_unpreempted(fx));

@@ -172,9 +172,7 @@ impl ThreadIo {
     fn hear_of_round(&mut self, round: u64, fx: &mut Effects) {
         self.wait_for_rounds(true);
         // Only a round can empty a full log, so it cannot wait for room.
-        if self.has_lines_to_log() && self.make_room_in_log(fx).is_ready() {
-            self.log_lines();
-        }
+        self.log_lines(fx);
         let (log_end, Some(coupling)) = (self.log.need(), &mut self.coupling) else { return };
         (coupling.round, coupling.log_at_round) = (round, Some(log_end));
         coupling.quiet_until = fx.now + ROUND_GAP;

@@ -726,9 +726,7 @@ impl ThreadIo {
         let is_shown = self.send_to_inline(key, message, fx);
         let digest = self.sends.add(key, message);
         self.family_mail.on_send(key, message.len() as u64, self.is_v1);
-        if self.mode() != Mode::Job && !is_shown {
-            self.log_lines();
-        }
+        let is_log_full = self.mode() != Mode::Job && !is_shown && !self.log_lines(fx);
         // Its hash may as well go in a write that it waits for anyway.
         let is_logged = self.mode() == Mode::Thread
             && self.log.has_unsent()
@@ -744,7 +742,8 @@ impl ThreadIo {
             _ => self.log.need(),
         };
         let children = self.children.spawned();
-        let output_offset = if self.parent.is_some() { self.output.end_of_lines() } else { 0 };
+        let awaits_store = self.parent.is_some() || (is_log_full && self.mode() == Mode::Thread);
+        let output_offset = if awaits_store { self.output.end_of_lines() } else { 0 };
         let held = Held { log_offset, children, output_offset, key, upto: 0, is_logged };
         let free = self.held.is_empty() && self.may_release(held);
         match self.outbox.push(key, message, digest, free, &mut fx.post(self.identity)) {

@@ -288,7 +288,10 @@ impl Thread {
         } else if len > old_len {
             self.room_in_file(len - 1)?;
         }
+        let is_in_memory = len > old_len && !self.is_large(file, len);
+        let more_bytes = if is_in_memory { self.check_storage(file, old_len..len, fx)? } else { 0 };
         self.resize(file, len, fx)?;
+        self.use_storage(more_bytes);
         self.make_hole(file, old_len..len.next_multiple_of(PAGE_BYTES));
         self.note_modified(Node::Written(file));
         Ok(0)

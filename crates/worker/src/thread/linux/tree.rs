@@ -65,7 +65,7 @@ pub struct Tree {
     /// The inputs that it has replaced, by absolute path. They never come back.
     hidden: BTreeSet<String>,
     pub contents: BTreeMap<u64, Contents>,
-    files_made: u64,
+    pub files_made: u64,
     /// The last path in a folder of its own that the thread could not open.
     pub last_missed: Option<String>,
     /// The last path among its inputs that it could not open for writing, and has not opened since.
