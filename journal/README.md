@@ -71,6 +71,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 |---|---|
 | [Its workload](spike-workload.md) | How a job of 1,900 threads has its answer checked without being run twice. |
 | [The baseline](baseline.md) | The first version that ran it, which is commit `dee073c`, and what it measured. |
+| [Random loads](random-loads.md) | Of some twenty changes to the planner, none mends more than a few of the loads that miss P4. |
 | [Placement by rule](placement-by-rule.md) | Six rules with dead bands replace the objective and its search. |
 | [Placement beside jobs that wait](gaps-of-coupled-jobs.md) | A few free threads fill their gaps, and their ranks move together and seldom. |
 | [Accounts through faults](accounts-through-faults.md) | Lags are never paused, nodes carry unsaved use to the next leader, and there are no ceilings. |

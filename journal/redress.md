@@ -63,3 +63,6 @@ In the first run the borrower was back on all nodes, but never evenly. On the mo
 gains no tenant anything. So a change of borrowers now frees every job. The same seed, 4031899343, then regrew in the fourth run.
 
 Two late lapses of the owner and one slow regrowth, on a quiet host, were not traced. 8d25f939 has had such lapses in other runs, but had none here, so this rule may be their cause.
+
+A spike of a quarter of that size then ran three times under a848b963, with every order logged. This rule gave none. The owner still had its last lapse after 22.8, 43.7 and 0.75 s, so
+such lapses do not need it. (In the first two the bystanders did not run, by a mistake in that scenario.) Other rules may now move a job that it has moved whenever no tenant loses by that, so it cannot hold up a regrowth.
