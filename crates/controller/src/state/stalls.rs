@@ -1,7 +1,7 @@
 //! Finds jobs whose threads all wait for one another while some mail is held up.
 //!
 //! Their nodes are told, and let blocked senders get further ahead. If the tenant's quota has no room
-//! for that, and no other job of the tenant will ever give any back, the job fails.
+//! for that, and no other job of the tenant will ever give any back, the job gives way or fails.
 //!
 //! A job is *forsaken* if its threads all wait for mail from anyone, and none is on its way. It says so, and
 //! fails if only one thread is left, for which no sender can ever come.
@@ -15,6 +15,7 @@ use std::time::Duration;
 use tidewater_model::units::Size;
 use tidewater_model::{JobId, NodeId};
 use tidewater_protocol::directory::Outcome;
+use tidewater_protocol::reservation::Class;
 use tidewater_protocol::wire::control::Stall;
 
 const CHECK_EVERY: Duration = Duration::from_millis(500);
@@ -113,7 +114,9 @@ impl State {
             let tenant = submission.job.tenant;
             let quota_bytes = self.tenants.get(&tenant)?.max_memory_bytes?;
             let refused = nodes.values().map(|stall| stall.refused_bytes).filter(|&it| it > 0);
-            let held_bytes = self.ledger.held(tenant).bytes;
+            let held_bytes = (self.ledger.held(tenant)
+                - self.ledger.usage(Some(tenant))[Class::InTransit])
+                .bytes;
             let is_past =
                 refused.min().is_some_and(|it| held_bytes.saturating_add(it) > quota_bytes)
                     || (nodes.values().any(|stall| stall.has_blocked_parent)
@@ -122,7 +125,7 @@ impl State {
                 state.submission.job.tenant == tenant
                     && state.history.end.is_none()
                     && !state.history.is_queued
-                    && state.history.giving_way.is_none()
+                    && (state.history.giving_way.is_none() || self.ledger.held_by(*other).bytes > 0)
                     && !hopeless.contains_key(other)
                     && self.ledger.awaited_quota(*other).is_none()
             };
@@ -136,6 +139,8 @@ impl State {
              filled tenant {name}'s quota of {quota}; have them receive before they send more, or \
              raise it with `tidewater tenant set {name} --max-memory SIZE`"
         );
-        self.directory.stop_job(job, Outcome::Broken(reason));
+        if !self.gives_way_for_mail(job) {
+            self.directory.stop_job(job, Outcome::Broken(reason));
+        }
     }
 }

@@ -39,6 +39,23 @@ impl State {
         }
     }
 
+    /// The job stands still for want of quota for its mail. Says whether it gives way to others that hold some.
+    /// Nobody knows how much they will need, so it waits for all that they have.
+    pub(in crate::state) fn gives_way_for_mail(&mut self, job: JobId) -> bool {
+        let tenant = self.jobs[&job].submission.job.tenant;
+        let others = self
+            .directory
+            .jobs()
+            .filter(|it| it.0 != job && self.tenant_of_job(it.0) == Some(tenant));
+        let their_bytes: u64 = others.map(|(other, _)| self.ledger.held_by(other).bytes).sum();
+        let gives_way =
+            their_bytes > 0 && self.jobs[&job].history.start.is_some() && self.may_give_way(job);
+        if gives_way {
+            self.give_way(job, Amount::bytes(their_bytes));
+        }
+        gives_way
+    }
+
     fn give_way(&mut self, job: JobId, need: Amount) {
         if self.may_give_way(job) && self.jobs[&job].history.giving_way.is_none() {
             tracing::info!(%job, "job gives way to its tenant's others");
