@@ -12,6 +12,8 @@ Pages past a file's end are guarded, and their fault is a SIGBUS. Holes are list
 
 **Test.** `tests/cases/programs/views-holes-and-limits-match-linux.py`.
 
-**Cost.** The record grew. A first store to a page of a private view of a written file takes a fault, for the first 16 MiB. A process that computes up to its limit on CPU time takes a few checkpoints. None of that was timed.
+**Cost.** The record grew. A first store to a page of a private view of a written file takes a fault, for the first 16 MiB. A process that computes up to its limit on CPU time takes a few checkpoints. The list of views is searched more often, so 10,000 private views take 2.5 s to make, up from 0.3 s.
+
+A later tester found that guards were set again in the middle of a copy from a protected file, which gave `EFAULT`. None is set now while a block is lent.
 
 **What is left.** `last-corners-differ-from-linux.py`. Two views of one page with their own addresses would need shared memory behind files, which neither the sandbox nor the tracking of writes allows. That was not tried, nor were `mincore` and system time.

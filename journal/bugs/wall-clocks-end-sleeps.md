@@ -13,3 +13,4 @@ Its wall clock is that plus a logged lead, and a deadline on the wall clock is c
 
 **Cost.** The wire and the record changed, and a thread that reads a clock logs one more entry. Jobs of 8d25f939 keep their one clock. A wait for a time of day is not cut short when clocks are set past it, as it is on Linux.
 If every member is down at once no steady clock is left, so wall clocks say how long that was.
+A later tester found that this counted an earlier setting too, if no checkpoint had followed it. So a node now saves its threads when its time goes forward (`restart-fires-an-alarm-once-clocks-were-set-forward.py`).

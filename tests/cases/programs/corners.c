@@ -79,6 +79,12 @@ int main(int argc, char **argv) {
         if (!fork()) resize(3 * PAGE), _exit(view[PAGE] = 9);
         wait(0), show(view, 4), munmap(view, 4 * PAGE), put(3, 5), show(map(4, RW, MAP_SHARED), 4);
     }
+    IS("copy-from-a-protected-file") {
+        int source = file;
+        put(0, 7), map(1, PROT_NONE, MAP_SHARED), file = memfd_create("copy", 0);
+        char *view = map(2, PROT_READ, MAP_SHARED);
+        printf("%zd\n", copy_file_range(source, 0, file, 0, 1, 0)), show(view, 2);
+    }
     IS("holes") {
         put(3, 1), show_holes(), resize(1 << 30), put(100000, 2), show_holes();
         fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 1, 4 * PAGE), show_holes();

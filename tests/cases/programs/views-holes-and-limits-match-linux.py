@@ -2,4 +2,5 @@
 """Private, fixed and overlong mappings, holes, folders' links, `statfs` and a limit on CPU time must answer as they do natively."""
 from linux_corners import compare
 
-compare("writable-private-view", "fixed-view", "past-the-end", "private-view-past-the-end", "holes", "links", "statfs", "cpu-limit")
+compare("writable-private-view", "fixed-view", "past-the-end", "private-view-past-the-end", "copy-from-a-protected-file",
+        "holes", "links", "statfs", "cpu-limit")

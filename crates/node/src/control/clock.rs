@@ -80,5 +80,9 @@ impl Session {
         for worker in self.jobs.values().filter_map(|hosted| hosted.worker.as_ref()) {
             worker.process.set_clock_origin(origin);
         }
+        if origin > kept + time::TOLERANCE {
+            // Should the whole cluster stop, only their records can tell how far threads' clocks are now behind.
+            self.save_all(Duration::ZERO);
+        }
     }
 }

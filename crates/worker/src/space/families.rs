@@ -128,6 +128,7 @@ impl Space {
     /// Lets calls be given pointers into these parts of blocks, and no others.
     pub fn set_shared(&mut self, ranges: Vec<Range<u64>>) {
         self.layout.families.shared = ranges;
+        self.guarding.is_lending = false;
     }
 
     /// As [`Self::set_shared`], for a part that the worker itself hands to a call which reads it.
@@ -135,6 +136,7 @@ impl Space {
         self.set_guards(Default::default());
         self.lift_guards(range.clone(), libc::PROT_READ);
         self.set_shared(vec![range]);
+        self.guarding.is_lending = true;
     }
 
     /// Keeps just these addresses for the current family. Each must be free, or its own already.

@@ -23,6 +23,8 @@ pub(super) struct Guarding {
     is_behind: bool,
     /// The guarded pages that the worker has written for the process.
     pub written: PageSet,
+    /// No guards are set while a block is [lent](Space::lend).
+    pub is_lending: bool,
 }
 
 impl Guards {
@@ -33,6 +35,11 @@ impl Guards {
     pub fn forbid(&mut self, pages: &PageSet) {
         (self.unwritable, self.unreadable) =
             (self.unwritable.union(pages), self.unreadable.union(pages));
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        self.forbid(&other.unreadable);
+        self.forbid_stores(&other.unwritable);
     }
 
     pub fn forbid_stores(&mut self, pages: &PageSet) {
@@ -62,7 +69,14 @@ impl Guards {
 }
 
 impl Space {
+    pub fn guards(&self) -> &Guards {
+        &self.guarding.wanted
+    }
+
     pub fn set_guards(&mut self, guards: Guards) {
+        if self.guarding.is_lending {
+            return;
+        }
         // The worker may read whatever the process may.
         for run in self.guarding.applied.unreadable.difference(&guards.unreadable).runs() {
             self.lift_guards(run.clone(), libc::PROT_READ);

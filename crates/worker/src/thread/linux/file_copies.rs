@@ -93,6 +93,17 @@ impl Copies {
         own.filter_map(move |it| it.part(&range))
     }
 
+    pub fn with_stores(
+        &self,
+        address_space: u64,
+        stores: Stores,
+    ) -> impl Iterator<Item = &Range<u64>> {
+        self.0
+            .iter()
+            .filter(move |it| (it.address_space, it.stores) == (address_space, stores))
+            .map(|it| &it.range)
+    }
+
     /// The parts that show this part of the file.
     pub fn showing(&self, file: u64, part: Range<u64>) -> impl Iterator<Item = FileCopy> {
         self.0.iter().filter(move |it| it.node == Node::Written(file)).filter_map(move |it| {
@@ -122,7 +133,7 @@ impl Thread {
         let id = self.system.address_spaces.running.id;
         self.system.additions.copies.unmap(id, range);
         if self.system.additions.private_views.unmap(id, range) {
-            self.update_guards();
+            self.update_guards_within(range.clone());
         }
     }
 

@@ -197,8 +197,8 @@ impl Thread {
         if access.shares_file {
             additions.copies.add(copy.clone());
         }
-        additions.private_views.all.add(copy);
-        self.update_guards();
+        additions.private_views.all.add(copy.clone());
+        self.update_guards_within(copy.range);
     }
 
     /// Where the file lies among the inputs, if threads can share its pages as code.

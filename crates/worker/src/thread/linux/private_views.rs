@@ -37,11 +37,6 @@ impl PrivateViews {
         !gone.is_empty()
     }
 
-    pub fn pages_with(&self, address_space: u64, stores: Stores) -> PageSet {
-        let views = self.all.within(address_space, 0..u64::MAX);
-        views.filter(|it| it.stores == stores).map(|it| it.range).collect()
-    }
-
     /// Says whether a view is there.
     fn mark(
         &mut self,
@@ -96,22 +91,18 @@ impl Thread {
     }
 
     /// The pages of the running process's views that lie past their files' ends.
-    pub(super) fn views_past_ends(&self) -> impl Iterator<Item = Range<u64>> {
+    pub(super) fn views_past_ends(&self, range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
         let id = self.system.address_spaces.running.id;
-        self.system
-            .additions
-            .private_views
-            .all
-            .within(id, 0..u64::MAX)
-            .filter(follows_length)
-            .filter_map(|view| {
+        self.system.additions.private_views.all.within(id, range).filter(follows_length).filter_map(
+            |view| {
                 let held_bytes = self
                     .node_len(&view.node)
                     .next_multiple_of(PAGE_BYTES)
                     .saturating_sub(view.offset);
                 Some(view.range.start.saturating_add(held_bytes)..view.range.end)
                     .filter(|it| !it.is_empty())
-            })
+            },
+        )
     }
 
     /// The running process has given `range` this access.
@@ -150,17 +141,20 @@ impl Thread {
             (self.system.address_spaces.running.id, &mut self.system.additions.private_views);
         let if_watched =
             |new| move |it: &FileCopy| if it.stores == Stores::Watched { new } else { it.stores };
-        let (watched, stored) =
-            (views.pages_with(id, Stores::Watched), views.pages_with(id, Stores::Made));
+        let stored = || views.all.with_stores(id, Stores::Made);
+        let is_spent = stored().count() >= MOST_STORED_RUNS
+            || stored().map(|it| it.end - it.start).sum::<u64>() >= MOST_STORED_BYTES;
+        let around = views
+            .all
+            .with_stores(id, Stores::Watched)
+            .filter(|it| super::shared_mappings::overlap(it, pages));
+        let around = Vec::from_iter(around.cloned());
         views.mark(id, pages, if_watched(Stores::Made));
         views.mark_fresh(id, pages.clone());
-        if stored.runs().len() >= MOST_STORED_RUNS || stored.bytes() >= MOST_STORED_BYTES {
-            for run in watched.runs().iter().filter(|it| super::shared_mappings::overlap(it, pages))
-            {
-                views.mark(id, run, if_watched(Stores::Unknown));
-            }
+        for view in around.iter().filter(|_| is_spent) {
+            views.mark(id, view, if_watched(Stores::Unknown));
         }
-        self.update_guards();
+        around.into_iter().for_each(|view| self.update_guards_within(view));
     }
 
     pub(super) fn warn_of_stale_view(&mut self) {

@@ -71,26 +71,46 @@ impl Thread {
         self.update_guards();
     }
 
-    fn past_ends(&self) -> impl Iterator<Item = Range<u64>> {
+    /// It has all those of shared mappings, and those of the views in `range`.
+    fn past_ends(&self, range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
         self.system
             .additions
             .past_ends
             .values()
             .flat_map(PageSet::runs)
             .cloned()
-            .chain(self.views_past_ends())
+            .chain(self.views_past_ends(range))
     }
 
     pub(in crate::thread) fn is_past_a_files_end(&self, address: u64) -> bool {
-        self.past_ends().any(|it| it.contains(&address))
+        self.past_ends(address..address.saturating_add(1)).any(|it| it.contains(&address))
     }
 
     /// Must follow each change in what the running process's guards are made from.
     pub(super) fn update_guards(&mut self) {
-        let (id, additions) = (self.system.address_spaces.running.id, &self.system.additions);
-        let mut guards = self.guards().cloned().unwrap_or_default();
-        guards.forbid(&self.past_ends().collect());
-        guards.forbid_stores(&additions.private_views.pages_with(id, Stores::Watched));
+        self.complete_guards(Guards::default(), 0..u64::MAX);
+    }
+
+    /// The same, if only the views in `range` have changed.
+    pub(super) fn update_guards_within(&mut self, range: Range<u64>) {
+        let mut guards = self.space.guards().clone();
+        let pages = range.start..range.end & !(PAGE_BYTES - 1);
+        guards.allow(&PageSet::from_iter([pages]), Access::PLAIN.protection);
+        self.complete_guards(guards, range);
+    }
+
+    fn complete_guards(&mut self, mut guards: Guards, range: Range<u64>) {
+        self.guards().into_iter().for_each(|asked| guards.add(asked));
+        guards.forbid(&self.past_ends(range.clone()).collect());
+        let views = self
+            .system
+            .additions
+            .private_views
+            .all
+            .within(self.system.address_spaces.running.id, range);
+        guards.forbid_stores(
+            &views.filter(|it| it.stores == Stores::Watched).map(|it| it.range).collect(),
+        );
         self.space.set_guards(guards);
     }
 
