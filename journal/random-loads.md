@@ -44,6 +44,8 @@ Each is one `cargo xtask bench random --seed SEED --fit 6,8`, on 8 cores of a ma
 
 With all the changes, the new seeds 82001 to 82004 had 0.425, 0.231, 0.012 and 0.047. Both misses have crashes. In the first, threads of 100 MiB have links of 100 Mbit/s, and up to 30% of the CPU went unused.
 
+The seeds 83001 to 83003 ran side by side on an idle VM, with `--whole-cores --fit 9,8`. They had 0.222, 0.071 and 0.113, and under 8d25f939 0.205, 0.058 and 0.126.
+
 ## What is left
 
 - A coupled job stands still while a lost rank repeats its work since its checkpoint. On the model that took up to 40 s, and it is behind the three gross misses with crashes that were traced.

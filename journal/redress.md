@@ -66,3 +66,16 @@ Two late lapses of the owner and one slow regrowth, on a quiet host, were not tr
 
 A spike of a quarter of that size then ran three times under a848b963, with every order logged. This rule gave none. The owner still had its last lapse after 22.8, 43.7 and 0.75 s, so
 such lapses do not need it. (In the first two the bystanders did not run, by a mistake in that scenario.) Other rules may now move a job that it has moved whenever no tenant loses by that, so it cannot hold up a regrowth.
+
+The full spike then ran again in turn, after [more changes](random-loads.md), with the seeds 4031899343, 1285194872 and 1347696646. In the second pair the host withheld 40 to 50 CPU seconds from each run, and in the others under 5.
+
+| | 8d25f939 | 52b4fc14 |
+|---|---|---|
+| `net_handover_s` | 2.16, 1.87, 1.87 | 1.92, 56, 1.73 |
+| `regrow_s` | 2.17, 2.07, 1.97 | 2.02, 2.21, 1.82 |
+| `net_error` | 0.061, 0.055, 0.065 | 0.054, 0.084, 0.056 |
+| `useful_work` | 0.802, 0.781, 0.797 | 0.848, 0.747, 0.836 |
+| `moves_per_thread` | 1.08, 1.08, 1.09 | 1.11, 1.12, 1.09 |
+| threads moved in the spike after its first 3 s | 45, 36, 46 | 82, 107, 56 |
+
+No regrowth was slow. But there was one more late lapse, and nearly twice as many threads move once the borrower is packed. Which rule moves them was not traced, and is the next thing to look at.
