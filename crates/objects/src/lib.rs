@@ -74,8 +74,14 @@ impl Location {
     }
 
     /// This file, or all that lie below this folder. More than `most` are refused.
-    pub async fn list(&self, most: usize) -> Result<Vec<Object>> {
-        dispatch!(self.list(most))
+    /// So is a shared folder that may have lost a file after the given second of Unix time.
+    pub async fn list(&self, most: usize, unchanged_since: Option<i64>) -> Result<Vec<Object>> {
+        match &self.0 {
+            Backend::S3(folder) => folder.list(most).await,
+            Backend::Folder(folder) => {
+                on_thread(folder, move |it| it.list(most, unchanged_since)).await
+            }
+        }
     }
 
     /// Gives `sink` the bytes of `range`, if this is still `object`. The range must not be empty.
@@ -185,8 +191,23 @@ impl Location {
         upload: String,
         parts: Vec<String>,
         folder_modes: Vec<u16>,
+        modified_ns: Option<i64>,
     ) -> Result<()> {
-        dispatch!(self.complete(upload, parts, folder_modes))
+        match &self.0 {
+            Backend::S3(object) => object.complete(upload, parts).await,
+            Backend::Folder(file) => {
+                on_thread(file, move |it| it.complete(upload, folder_modes, modified_ns)).await
+            }
+        }
+    }
+
+    pub async fn make_folder(&self, writer: Writer, modes: Vec<u16>) -> Result<()> {
+        match &self.0 {
+            Backend::S3(_) => Ok(()),
+            Backend::Folder(folder) => {
+                on_thread(folder, move |it| it.make_folder(&writer, &modes)).await
+            }
+        }
     }
 
     pub async fn abort(&self, upload: String) -> Result<()> {

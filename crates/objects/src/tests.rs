@@ -66,18 +66,21 @@ async fn no_link_leads_out_of_the_allowed_folder() {
     for (link, target) in [("up", Path::new("..")), ("absolute", dir), ("in", Path::new("plain"))] {
         symlink(target, dir.join("ours").join(link)).unwrap();
     }
-    assert_eq!(shared(dir, "ours/in").unwrap().list(9).await.unwrap()[0].bytes, 5);
+    assert_eq!(shared(dir, "ours/in").unwrap().list(9, None).await.unwrap()[0].bytes, 5);
     for path in ["ours/up/theirs", "ours/absolute/theirs"] {
         let file = shared(dir, path).unwrap();
-        assert!(matches!(file.list(9).await, Err(StoreError::Refused(_))));
+        assert!(matches!(file.list(9, None).await, Err(StoreError::Refused(_))));
         assert!(matches!(read(&file, object(), 0..1).await, Err(StoreError::Refused(_))));
         let upload = file.begin(writer(dir).await, 0o644).await.unwrap();
         assert!(matches!(
-            file.complete(upload, vec![], vec![0o755]).await,
+            file.complete(upload, vec![], vec![0o755], None).await,
             Err(StoreError::Refused(_))
         ));
     }
-    assert!(matches!(shared(dir, "ours/").unwrap().list(9).await, Err(StoreError::Refused(_))));
+    assert!(matches!(
+        shared(dir, "ours/").unwrap().list(9, None).await,
+        Err(StoreError::Refused(_))
+    ));
     assert_eq!(fs::read(dir.join("theirs")).unwrap(), b"secret");
 }
 
@@ -88,10 +91,10 @@ async fn a_shared_file_appears_whole_and_is_read_only_while_it_is_unchanged() {
     let upload = file.begin(writer(dir.path()).await, 0o644).await.unwrap();
     file.put_part(upload.clone(), 1, 3, vec!["def".into()]).await.unwrap();
     file.put_part(upload.clone(), 0, 0, vec!["a".into(), "bc".into()]).await.unwrap();
-    assert_eq!(folder.list(9).await.unwrap(), []);
-    file.complete(upload, Vec::new(), vec![0o755]).await.unwrap();
+    assert_eq!(folder.list(9, None).await.unwrap(), []);
+    file.complete(upload, Vec::new(), vec![0o755], None).await.unwrap();
 
-    let object = folder.list(9).await.unwrap().remove(0);
+    let object = folder.list(9, None).await.unwrap().remove(0);
     assert_eq!(read(&file, object.clone(), 2..5).await.unwrap(), b"cde");
     tokio::time::sleep(Duration::from_millis(20)).await;
     fs::write(dir.path().join("ours/a/b"), "ABCDEF").unwrap();

@@ -15,7 +15,7 @@ with allowing(Cluster(nodes=2, cpus=1)) as cluster:
     script = f"for n in {{1..{FILES}}}; do echo $TIDEWATER_INDEX > r$n; done; until (( EPOCHSECONDS > {int(time.time()) + 3} )); do sleep 0.01; done"
     jobs = [cluster.detach(f"--array={index}", "--with=sleep", f"--output={SHARED.as_uri()}/{folder}/", "bash", "--", "-c", script)
             for index, folder in enumerate(["run7", "run7" if CONTROL else "current"])]
-    if any(cluster.call("wait", job)[0] != 0 for job in jobs):
+    if any(cluster.call("wait", job, limit=300)[0] != 0 for job in jobs):
         cannot_tell("a job failed")
 found = len(list((SHARED / "run7").glob("r*")))
 verdict(found == 2 * FILES, f"both succeeded, and the folder has {found} of {2 * FILES} files")

@@ -169,18 +169,27 @@ impl Files {
         let all =
             self.others.iter().flat_map(|(author, left)| left.iter().map(move |it| (*author, it)));
         all.filter_map(|(author, (name, other))| {
-            let about = self.describe(author, name, &File::default());
             Some(match other {
-                Other::EmptyFolder => {
-                    let mode = self.mode(author, name).unwrap_or(OutputFile::USUAL_FOLDER_MODE);
-                    OutputFile { is_folder: true, mode, ..about }
-                }
+                Other::EmptyFolder => self.describe_folder(author, name),
                 Other::Link(target) => {
                     let link = Some(String::from_utf8_lossy(target.strip_suffix(&[0])?).into());
-                    OutputFile { link, ..about }
+                    OutputFile { link, ..self.describe(author, name, &File::default()) }
                 }
             })
         })
+    }
+
+    pub fn empty_folders_of(&self, task: Option<u32>) -> impl Iterator<Item = OutputFile> {
+        let threads = self.others.range((task, ThreadId(0))..=(task, ThreadId(u64::MAX)));
+        threads.flat_map(move |(&author, left)| {
+            let folders = left.iter().filter(|it| matches!(it.1, Other::EmptyFolder));
+            folders.map(move |(name, _)| self.describe_folder(author, name))
+        })
+    }
+
+    fn describe_folder(&self, author: Author, name: &str) -> OutputFile {
+        let mode = self.mode(author, name).unwrap_or(OutputFile::USUAL_FOLDER_MODE);
+        OutputFile { is_folder: true, mode, ..self.describe(author, name, &File::default()) }
     }
 
     fn mode(&self, author: Author, name: &str) -> Option<u16> {

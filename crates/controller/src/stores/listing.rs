@@ -15,7 +15,6 @@ use tidewater_protocol::wire::stores::{StoreOp, StoreReply};
 const URLS_AT_ONCE: usize = 16;
 /// It keeps sums of sizes from overflowing, whatever a store says.
 const LARGEST_BYTES: u64 = 1 << 46;
-const LIST: StoreOp = StoreOp::List { most: MOST_REMOTE_INPUTS };
 /// How long nodes are waited for, if their mounts could not show more than the others'.
 const GRACE: Duration = Duration::from_secs(5);
 
@@ -46,6 +45,10 @@ pub async fn list(client: &StoreClient<'_>) -> Result<Arc<[RemoteInput]>, StoreE
     Ok(inputs.into())
 }
 
+fn request(client: &StoreClient<'_>) -> StoreOp {
+    StoreOp::List { most: MOST_REMOTE_INPUTS, unchanged_since: client.stores.unchanged_since }
+}
+
 async fn list_shared(client: &StoreClient<'_>, url: &Url) -> Result<StoreReply, StoreError> {
     let lane = client.lane(url);
     let _turn = if url.is_folder() { Some(lane.listings.acquire().await) } else { None };
@@ -66,7 +69,7 @@ async fn fullest_view(
     mut awaited: Survey,
 ) -> Result<StoreReply, StoreError> {
     let list = |(mounts, nodes): (Vec<Mount>, Vec<String>)| async move {
-        (mounts, client.ask_in_turn(nodes, url, &LIST).await)
+        (mounts, client.ask_in_turn(nodes, url, &request(client)).await)
     };
     let mut listings = FuturesUnordered::from_iter(awaited.clone().into_iter().map(list));
     let (mut best, mut trouble) = (None, odd_reply());
@@ -106,7 +109,9 @@ impl View {
         let files = match &self.listed {
             Ok(StoreReply::Objects(all)) => all.len(),
             // The cause may lie in a mount that others lack.
-            Err(StoreError::Refused(_)) if inner.next().is_some() => usize::MAX,
+            Err(StoreError::Refused(_) | StoreError::Changed(_)) if inner.next().is_some() => {
+                usize::MAX
+            }
             _ => 0,
         };
         (remote, files, self.nodes)
@@ -125,7 +130,7 @@ async fn list_one(
 ) -> Result<Vec<RemoteInput>, StoreError> {
     let InputUrl { name, url } = input;
     let listed = match url.bucket() {
-        Some(_) => client.call(url, LIST).await,
+        Some(_) => client.call(url, request(client)).await,
         None => tidewater_objects::retry(|| list_shared(client, url), client.carries_on).await,
     };
     let StoreReply::Objects(objects) = listed? else { return Err(odd_reply()) };

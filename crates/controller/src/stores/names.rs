@@ -11,7 +11,7 @@ use crate::output::Files;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{cell::OnceCell, path::Path};
 use tidewater_model::objects::{Destination, Maker, StoreError, Url};
-use tidewater_model::output_names::{OutputNames, author};
+use tidewater_model::output_names::{OutputNames, author, with_suffix};
 use tidewater_protocol::wire::stores::{StoreOp, StoreReply};
 
 /// How often the store is asked about one name, whatever it answers.
@@ -26,22 +26,39 @@ pub struct PublishedNames {
 
 impl Files {
     /// `earlier` are the tasks that succeeded before this one.
-    pub fn published_names(&mut self, earlier: &[u32], task: Option<u32>) -> Vec<Option<String>> {
+    pub fn published_names(
+        &mut self,
+        earlier: &[u32],
+        task: Option<u32>,
+        predates_marks: bool,
+    ) -> Vec<Option<String>> {
         let PublishedNames { mut taken, mut chosen } = std::mem::take(&mut self.published);
         for task in earlier.iter().copied().map(Some).chain([task]).skip(chosen.len()) {
-            let choose = |(thread, name, _)| {
-                Some(taken.choose(name, &author(task, thread), |_| false)?.join("/"))
+            let choose = |((_, name, _), author): (_, String)| {
+                Some(taken.choose(name, &author, |_| false)?.join("/"))
             };
-            chosen.insert(task, self.of_task(task).map(choose).collect());
+            let files = self.of_task(task).zip(self.authors(task, predates_marks));
+            chosen.insert(task, files.map(choose).collect());
         }
         self.published = PublishedNames { taken, chosen };
         self.published.chosen[&task].clone()
     }
+
+    /// Of each of its files. A task's first file of a name goes by the task alone, since another thread may write it
+    /// in the next run.
+    pub fn authors(&self, task: Option<u32>, predates_marks: bool) -> impl Iterator<Item = String> {
+        let mut seen = BTreeSet::new();
+        self.of_task(task).map(move |(thread, name, _)| {
+            let is_first = task.is_some() && !predates_marks && seen.insert(name);
+            author(task, if is_first { 0 } else { thread })
+        })
+    }
 }
 
-/// The names that one file comes with.
+/// The names that one file or empty folder comes with.
 pub(super) struct Wish {
-    pub thread: u64,
+    pub author: String,
+    pub is_folder: bool,
     pub own: String,
     pub among_tasks: String,
 }
@@ -91,7 +108,7 @@ impl Publisher<'_> {
         // S3 has no folders, and no shell looks there. 8d25f939 guarded none, and its jobs keep to that.
         let guards_folders = self.folder.bucket().is_none()
             && !self.client.leader.decide_at_once(|state| state.predates_marks(self.job));
-        let mut guard = |names: &mut OutputNames, name: &str, thread| {
+        let mut guard = |names: &mut OutputNames, name: &str, wish: &Wish| {
             let first_unknown = OnceCell::new();
             let is_users = |folder: &Path| {
                 let folder = folder.to_string_lossy();
@@ -101,15 +118,15 @@ impl Publisher<'_> {
                         true
                     })
             };
-            let parts = names.choose(name, &author(self.target.task, thread), is_users);
+            let parts = names.choose_for(name, wish.is_folder, &wish.author, is_users);
             unknown.extend(first_unknown.into_inner());
             parts.expect("it was chosen once before").join("/")
         };
         let mut names = Vec::from_iter(files.iter().map(|wish| {
             Name::new(
-                format!(".{}", author(self.target.task, wish.thread)),
-                guard(&mut alone, &wish.own, wish.thread),
-                guard(&mut among_tasks, &wish.among_tasks, wish.thread),
+                format!(".{}", wish.author),
+                guard(&mut alone, &wish.own, wish),
+                guard(&mut among_tasks, &wish.among_tasks, wish),
             )
         }));
         drop(alone);
@@ -122,6 +139,7 @@ impl Publisher<'_> {
     pub(super) async fn claim_url(
         &self,
         name: &Name,
+        thread: u64,
         taken: &OutputNames,
     ) -> Result<(Url, Option<Claim<'_>>)> {
         if self.target.task.is_none() {
@@ -130,7 +148,11 @@ impl Publisher<'_> {
         }
         let none_left =
             || StoreError::Refused(format!("other tasks have every name for {:?}", name.alone));
-        let mut candidate = self.first_candidate(name, taken).await?;
+        let released_suffix = format!(".{}", author(self.target.task, thread));
+        let (folders, last) = name.alone.split_at(name.alone.rfind('/').map_or(0, |at| at + 1));
+        let released_name = format!("{folders}{}", with_suffix(last, &released_suffix));
+        let mut candidate =
+            self.first_candidate(name, (&released_name, &released_suffix), taken).await?;
         for _ in 0..MOST_ROUNDS {
             let Destination { url, blocked_above } = self.resolve(&candidate.path()).await?;
             let part = candidate.last_part().saturating_sub(blocked_above.unwrap_or(0));
@@ -149,24 +171,46 @@ impl Publisher<'_> {
         Err(none_left())
     }
 
-    /// Its earlier file may be under either name, whichever is free by now.
+    /// Its earlier file may be under either name, whichever is free by now, or under the one that 8d25f939 gave it.
     async fn first_candidate<'a>(
         &self,
         name: &'a Name,
+        (released_name, released_suffix): (&'a str, &str),
         taken: &OutputNames,
     ) -> Result<Candidate<'a>> {
         let alone = Candidate::new(name, &name.alone);
-        for earlier in [alone.clone().set_apart(alone.last_part()), alone] {
+        let mut places = vec![
+            (alone.clone().set_apart(alone.last_part()), &*name.suffix),
+            (alone, &*name.suffix),
+        ];
+        if released_suffix != name.suffix {
+            places.insert(0, (Candidate::new(name, released_name), released_suffix));
+        }
+        for (earlier, suffix) in places {
             let path = earlier.path();
             let is_tried_anyway = path == name.alone && path == name.among_tasks;
             if earlier.is_open(taken)
                 && !is_tried_anyway
-                && self.owner(&path, &name.suffix).await? == Owner::ThisTask
+                && self.owner(&path, suffix).await? == Owner::ThisTask
             {
                 return Ok(earlier);
             }
         }
         Ok(Candidate::new(name, &name.among_tasks))
+    }
+
+    /// An empty folder replaces nothing, so it needs no claim, and gives way to any file.
+    pub(super) async fn folder_url(&self, name: &Name, taken: &OutputNames) -> Result<Url> {
+        let mut next = Some(Candidate::new(name, &name.among_tasks));
+        while let Some(candidate) = next {
+            let inside = self.resolve(&format!("{}/_", candidate.path())).await?;
+            let Some(levels @ 1..) = inside.blocked_above else {
+                return self.url_of(&candidate.path());
+            };
+            let part = candidate.last_part().saturating_sub(levels - 1);
+            next = candidate.next(part, taken);
+        }
+        Err(StoreError::Refused(format!("files have every name for {:?}", name.alone)))
     }
 
     /// Claims and open uploads are compared by URL, so each file must have only one.

@@ -19,6 +19,7 @@ use futures::FutureExt;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use std::time::Duration;
 use tidewater_model::objects::{Maker, StoreError, Url};
+use tidewater_model::output_names::{OutputNames, author};
 use tidewater_model::{JobId, JobRef, ThreadId, api::OutputFile};
 use tidewater_protocol::wire::stores::{Source, StoreOp, StoreReply};
 use tokio::sync::SemaphorePermit;
@@ -91,7 +92,12 @@ impl Publisher<'_> {
         let (taken, segments) = (&taken, &segments);
         let rest = names.into_iter().zip(files).skip(before.published_files);
         let rest = Vec::from_iter(rest.map(|(name, (about, file))| async move {
-            let (url, _claim) = self.claim_url(&name, taken).await?;
+            if about.is_folder {
+                let modes = [about.folder_modes, vec![about.mode]].concat();
+                let url = self.folder_url(&name, taken).await?;
+                return self.client.call(&url, StoreOp::MakeFolder { modes }).await.map(drop);
+            }
+            let (url, _claim) = self.claim_url(&name, about.thread, taken).await?;
             match is_repeat && self.is_published(&url).await? {
                 true => Ok(()),
                 false => self.publish(&url, about, file, segments).await,
@@ -130,19 +136,32 @@ impl Publisher<'_> {
         let earlier =
             self.client.leader.decide_at_once(|state| state.first_publishers(job, earlier_tasks));
         self.check_job()?;
-        let names = listing.published_names(&earlier, task);
-        let locate = |((thread, given, file), name): ((u64, &str, &File), Option<String>)| {
-            let name = name.ok_or_else(|| format!("the name {given:?} leads out of the folder"))?;
-            file.check_size(given)?;
+        let predates_marks = self.client.leader.decide_at_once(|state| state.predates_marks(job));
+        let names = listing.published_names(&earlier, task, predates_marks);
+        let leads_out =
+            |name: &str| StoreError::Refused(format!("the name {name:?} leads out of the folder"));
+        let files = listing.of_task(task).zip(names).zip(listing.authors(task, predates_marks));
+        let files = files.map(|(((thread, given, file), name), author)| {
+            let among_tasks = name.ok_or_else(|| leads_out(given))?;
+            file.check_size(given).map_err(StoreError::Refused)?;
             let about = listing.describe((task, ThreadId(thread)), given, file);
-            Ok((Wish { thread, own: given.into(), among_tasks: name }, (about, file.clone())))
-        };
-        listing
-            .of_task(task)
-            .zip(names)
-            .map(locate)
-            .map(|it| it.map_err(StoreError::Refused))
-            .collect()
+            Ok((
+                Wish { author, is_folder: false, own: given.into(), among_tasks },
+                (about, file.clone()),
+            ))
+        });
+        let folders = listing.empty_folders_of(task).filter(|_| self.folder.bucket().is_none());
+        let folders = folders.map(|about| {
+            let (author, own) = (author(task, about.thread), about.name.clone());
+            OutputNames::default()
+                .choose(&own, &author, |_| false)
+                .ok_or_else(|| leads_out(&own))?;
+            Ok((
+                Wish { author, is_folder: true, among_tasks: own.clone(), own },
+                (about, File::default()),
+            ))
+        });
+        files.chain(folders).collect()
     }
 
     pub(super) async fn maker(&self, url: &Url) -> Result<Maker> {
@@ -186,7 +205,7 @@ impl Publisher<'_> {
         file: File,
         segments: &[Segment],
     ) -> Result<()> {
-        let (client, OutputFile { mode, folder_modes, .. }) = (&self.client, about);
+        let (client, OutputFile { mode, folder_modes, modified_ns, .. }) = (&self.client, about);
         let lane = &client.lane(url);
         let part_bytes = part_bytes(file.bytes);
         let turns = (part_bytes / LEAST_PART_BYTES).min(PARTS_AT_ONCE as u64) as u32;
@@ -220,7 +239,10 @@ impl Publisher<'_> {
         etags.sort_unstable();
         let parts = etags.into_iter().map(|(_, etag)| etag).collect();
         match client
-            .call(url, StoreOp::Complete { upload: upload.clone(), parts, folder_modes })
+            .call(
+                url,
+                StoreOp::Complete { upload: upload.clone(), parts, folder_modes, modified_ns },
+            )
             .await
         {
             // The reply to an earlier attempt was lost.

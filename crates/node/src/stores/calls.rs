@@ -39,13 +39,13 @@ async fn carry_out(
     let location = call.writer.iter().fold(location, Location::for_writer);
     let writer = call.writer.ok_or(StoreError::Refused("the job has no output URL".into()));
     match call.op {
-        StoreOp::List { most } => {
+        StoreOp::List { most, unchanged_since } => {
             let tenants = node.tenants.clone();
             let location = location.paid_by(Arc::new(move |work| {
                 let _charged = tenants.work_for(flow.tenant);
                 work()
             }));
-            location.list(most).await.map(StoreReply::Objects)
+            location.list(most, unchanged_since).await.map(StoreReply::Objects)
         }
         StoreOp::Prepare => location.prepare(writer?).await.map(StoreReply::Place),
         StoreOp::Witness => location.witness(writer?).await.map(StoreReply::Place),
@@ -53,11 +53,12 @@ async fn carry_out(
         StoreOp::Mounts => location.mounts().map(StoreReply::Mounts),
         StoreOp::CleanUp => location.clean_up(writer?).await.and(Ok(Done)),
         StoreOp::Begin { mode } => location.begin(writer?, mode).await.map(Id),
-        StoreOp::Complete { upload, parts, folder_modes } => {
-            location.complete(upload, parts, folder_modes).await.and(Ok(Done))
+        StoreOp::Complete { upload, parts, folder_modes, modified_ns } => {
+            location.complete(upload, parts, folder_modes, modified_ns).await.and(Ok(Done))
         }
         StoreOp::Abort { upload } => location.abort(upload).await.and(Ok(Done)),
         StoreOp::Resolve => location.resolve().await.map(StoreReply::Destination),
+        StoreOp::MakeFolder { modes } => location.make_folder(writer?, modes).await.and(Ok(Done)),
         StoreOp::Maker => location.maker().await.map(StoreReply::Maker),
         StoreOp::PutPart { upload, nth, offset, contents } => {
             match gather(node, flow, contents).await {

@@ -16,6 +16,7 @@ use rustix::io::Errno;
 use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 use std::{fs::File, ops::Range};
 use tidewater_model::objects::{Destination, Maker, Mount, Object, StoreError, Url, Writer};
 
@@ -83,7 +84,7 @@ impl SharedFile {
         mounts::place_of(root, &self.path_of(&self.url).with_file_name(""))
     }
 
-    pub fn list(&self, most: usize) -> io::Result<Vec<Object>> {
+    pub fn list(&self, most: usize, unchanged_since: Option<i64>) -> io::Result<Vec<Object>> {
         let root = self.open_root()?;
         // A network file system renews a file's attributes only when that is opened.
         let examine = |url: &Url, place: &str| {
@@ -126,6 +127,11 @@ impl SharedFile {
                 if folders_seen > most {
                     return Err(refusal(format!("it holds more than {most} folders")));
                 }
+            }
+            if let Some(since) = unchanged_since
+                && root.metadata(self.path_of(&folder))?.ctime() > since
+            {
+                return Err(io::Error::other(StoreError::Changed(folder)));
             }
         }
         Ok(found.files)
@@ -288,18 +294,26 @@ impl SharedFile {
     pub fn complete(
         &self,
         upload: String,
-        _parts: Vec<String>,
         folder_modes: Vec<u16>,
+        modified_ns: Option<i64>,
     ) -> io::Result<()> {
         let (root, path) = (self.open_root()?, self.path_of(&self.url));
         let folder = path.with_file_name("");
         // A late attempt must not even make folders.
         root.metadata(&upload)?;
+        modified_ns.inspect(|&ns| set_modified(&root, upload.as_ref(), ns));
         self.make_folders(&root, &folder, &folder_modes)?;
         let is_local = self.is_local(&root, &folder)?;
         marks::finish(&root, upload.as_ref(), &path, self.mark().as_deref(), is_local)?;
         root.rename(upload, &root, &path)?;
         sync_folder(&root.open_dir(folder)?)
+    }
+
+    pub fn make_folder(&self, writer: &Writer, modes: &[u16]) -> io::Result<()> {
+        let root = self.open_root()?;
+        // A late attempt must make none.
+        root.metadata(self.staging_path(writer))?;
+        self.make_folders(&root, &self.path_of(&self.url), modes)
     }
 
     pub fn abort(&self, upload: String) -> io::Result<()> {
@@ -365,6 +379,13 @@ fn set_mode(root: &Dir, path: &Path, mode: u32) {
     {
         _ = rustix::fs::fchmod(file, Mode::from_raw_mode(mode | about.mode() & libc::S_ISGID));
     }
+}
+
+/// Only if this node is the owner, too.
+fn set_modified(root: &Dir, path: &Path, unix_ns: i64) {
+    let span = Duration::from_nanos(unix_ns.unsigned_abs());
+    let time = if unix_ns < 0 { UNIX_EPOCH - span } else { UNIX_EPOCH + span };
+    _ = open(root, path, OpenOptions::new().read(true)).and_then(|file| file.set_modified(time));
 }
 
 /// One that may be written but not read cannot be opened for this, and some file systems sync no folders.

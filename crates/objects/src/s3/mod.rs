@@ -193,12 +193,7 @@ impl S3Object {
         Ok(self.explained(part.await)?.content_id)
     }
 
-    pub async fn complete(
-        &self,
-        upload: String,
-        parts: Vec<String>,
-        _folder_modes: Vec<u16>,
-    ) -> Result<()> {
+    pub async fn complete(&self, upload: String, parts: Vec<String>) -> Result<()> {
         let parts = parts.into_iter().map(|content_id| PartId { content_id }).collect();
         self.explained(self.bucket.complete_multipart(&self.key, &upload, parts).await).map(drop)
     }

@@ -25,6 +25,7 @@ pub enum StoreOp {
     Mounts,
     List {
         most: usize,
+        unchanged_since: Option<i64>,
     },
     /// These two come before and after a writer's files, and are for its folder.
     Prepare,
@@ -51,6 +52,11 @@ pub enum StoreOp {
         parts: Vec<String>,
         /// Of the folders between the writer's and the file, from the outermost.
         folder_modes: Vec<u16>,
+        modified_ns: Option<i64>,
+    },
+    MakeFolder {
+        /// As `folder_modes`, and then its own.
+        modes: Vec<u16>,
     },
     Abort {
         upload: String,
