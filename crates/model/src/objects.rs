@@ -114,6 +114,8 @@ pub enum Maker {
 pub struct Destination {
     /// None of its folders is a link.
     pub url: Url,
+    /// Its file system and its path in that, which all mounts of it share.
+    pub origin: Option<String>,
     /// So many levels above it, a file has the name of one of its folders. At 0, a folder has its own name.
     pub blocked_above: Option<usize>,
 }

@@ -3,7 +3,6 @@
 
 Claims are compared by path, so both take the same names, and results are lost with status 0. With CONTROL=1 both use one path.
 """
-# Expected to fail.
 # Needs root.
 from connector_rig import CONTROL, SHARED, allowing, need_root, seeing
 

@@ -16,10 +16,18 @@ pub struct Claims {
 pub struct Claim<'a>(&'a Claims, String);
 
 impl Claims {
-    pub async fn take(&self, access: &Access, url: &Url) -> Claim<'_> {
+    /// Both are claimed, since only the URL is sure to be the same on all nodes. It comes first, so none can deadlock.
+    pub async fn take(&self, access: &Access, url: &Url, origin: Option<String>) -> Vec<Claim<'_>> {
         // Tenants may share a store, and a folder may ignore case.
         let store = access.store_of(url).map(|it| it.to_string()).unwrap_or_default();
-        let name = format!("{store} {url}").to_lowercase();
+        let mut claims = Vec::new();
+        for name in [format!("{store} {url}")].into_iter().chain(origin) {
+            claims.push(self.take_one(name.to_lowercase()).await);
+        }
+        claims
+    }
+
+    async fn take_one(&self, name: String) -> Claim<'_> {
         loop {
             let released = self.released.notified();
             if self.held.lock().insert(name.clone()) {

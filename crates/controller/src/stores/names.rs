@@ -141,10 +141,10 @@ impl Publisher<'_> {
         name: &Name,
         thread: u64,
         taken: &OutputNames,
-    ) -> Result<(Url, Option<Claim<'_>>)> {
+    ) -> Result<(Url, Vec<Claim<'_>>)> {
         if self.target.task.is_none() {
             let url = self.resolve(&name.among_tasks).await?.url;
-            return self.outlast_rivals(&url).await.and(Ok((url, None)));
+            return self.outlast_rivals(&url).await.and(Ok((url, Vec::new())));
         }
         let none_left =
             || StoreError::Refused(format!("other tasks have every name for {:?}", name.alone));
@@ -154,17 +154,23 @@ impl Publisher<'_> {
         let mut candidate =
             self.first_candidate(name, (&released_name, &released_suffix), taken).await?;
         for _ in 0..MOST_ROUNDS {
-            let Destination { url, blocked_above } = self.resolve(&candidate.path()).await?;
+            let Destination { url, origin, blocked_above } =
+                self.resolve(&candidate.path()).await?;
             let part = candidate.last_part().saturating_sub(blocked_above.unwrap_or(0));
-            let claim =
-                self.client.leader.stores.claims.take(&self.client.stores.access, &url).await;
+            let claims = self
+                .client
+                .leader
+                .stores
+                .claims
+                .take(&self.client.stores.access, &url, origin)
+                .await;
             self.outlast_rivals(&url).await?;
             let found = candidate.path_up_to(part);
             // If what blocks it is the user's, the store says what is wrong.
             let gives_way = blocked_above.is_some()
                 && matches!(self.maker(&self.url_of(&found)?).await?, Maker::Writer { .. });
             if !gives_way && self.owner(&found, &name.suffix).await? != Owner::Another {
-                return Ok((url, Some(claim)));
+                return Ok((url, claims));
             }
             candidate = candidate.next(part, taken).ok_or_else(none_left)?;
         }
@@ -217,7 +223,7 @@ impl Publisher<'_> {
     async fn resolve(&self, name: &str) -> Result<Destination> {
         let url = self.url_of(name)?;
         if url.bucket().is_some() {
-            return Ok(Destination { url, blocked_above: None });
+            return Ok(Destination { url, origin: None, blocked_above: None });
         }
         let reply = self.client.call(&url, StoreOp::Resolve).await?;
         if let StoreReply::Destination(found) = reply { Ok(found) } else { Err(odd_reply()) }

@@ -209,7 +209,8 @@ impl SharedFile {
             let rest = path.strip_prefix(folder).expect("it is an ancestor");
             let real = PathBuf::from_iter(real.join(rest).iter().skip(1));
             let url = real.to_str().and_then(|it| self.root.join(it).ok());
-            return Ok(Destination { url: url.unwrap_or_else(|| self.url.clone()), blocked_above });
+            let url = url.unwrap_or_else(|| self.url.clone());
+            return Ok(Destination { origin: mounts::origin_of(&url), url, blocked_above });
         }
         Err(not_mounted(&self.url))
     }

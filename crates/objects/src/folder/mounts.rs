@@ -26,7 +26,7 @@ pub fn around(root: &Url) -> io::Result<Vec<Mount>> {
     let table = std::fs::read("/proc/self/mounts")?;
     let parse = |line: &str| {
         let mut fields = line.split(' ').skip(1);
-        let path = fields.next()?.strip_prefix('/')?.replace("\\040", " ").replace("\\134", "\\");
+        let path = unescape(fields.next()?.strip_prefix('/')?);
         let at = "file:///".parse::<Url>().ok()?.join(&path).ok()?.into_folder();
         let kind = fields.next()?.to_owned();
         Some(Mount { at, is_remote: REMOTE.contains(&kind.split('.').next()?), kind })
@@ -35,6 +35,29 @@ pub fn around(root: &Url) -> io::Result<Vec<Mount>> {
     mounts.retain(|mount| mount.holds(root) || mount.is_inside(root));
     mounts.sort();
     Ok(mounts)
+}
+
+/// What a file is called by whichever mount it is reached. `url` must have no link in it.
+pub fn origin_of(url: &Url) -> Option<String> {
+    let table = std::fs::read("/proc/self/mountinfo").ok()?;
+    origin_in(&String::from_utf8_lossy(&table), &Path::new("/").join(url.path()))
+}
+
+fn origin_in(table: &str, path: &Path) -> Option<String> {
+    let holders = table.lines().filter_map(|line| {
+        let (mount, system) = line.split_once(" - ")?;
+        let [_, _, device, top, at, ..] = Vec::from_iter(mount.split(' '))[..] else { return None };
+        let inside = path.strip_prefix(unescape(at)).ok()?.display();
+        // Machines number their devices differently, but agree on `SERVER:/EXPORT`.
+        let source = system.split(' ').nth(1).filter(|it| it.contains(":/")).unwrap_or(device);
+        Some((at.len(), format!("{}/{inside}", unescape(&format!("{source}/{top}")))))
+    });
+    let (_, origin) = holders.max_by_key(|(depth, _)| *depth)?;
+    Some(Vec::from_iter(origin.split('/').filter(|it| !it.is_empty())).join("/"))
+}
+
+fn unescape(field: &str) -> String {
+    field.replace("\\040", " ").replace("\\134", "\\")
 }
 
 /// Names the file system that has, or would have, the folder at `path`. Nodes that mount it alike give one name.
@@ -89,4 +112,15 @@ fn top_of(root: &Dir, path: &Path) -> io::Result<(Dir, usize)> {
         }
     }
     Ok((mount, depth))
+}
+
+#[test]
+fn a_file_has_one_origin_by_any_mount() {
+    let table = "1 0 8:1 / / rw - ext4 /dev/sda1 rw
+2 1 0:40 / /all rw - nfs4 nas:/lab rw
+3 1 0:41 / /runs rw shared:7 - nfs4 nas:/lab/runs rw
+4 1 8:1 /runs /bound rw - ext4 /dev/sda1 rw";
+    let origins =
+        ["/all/runs/a", "/runs/a", "/bound/a"].map(|it| origin_in(table, it.as_ref()).unwrap());
+    assert_eq!(origins, ["nas:/lab/runs/a", "nas:/lab/runs/a", "8:1/runs/a"]);
 }
