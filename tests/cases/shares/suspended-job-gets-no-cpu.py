@@ -6,6 +6,7 @@ and two of the threads, half on each node, take 800 MiB of each, and would give 
 
 If the first job were suspended whole, it would stay on disk for as long as the other runs, with over half of the memory free.
 In the control its threads never meet, so that only some of them are suspended."""
+# Expected to fail.
 from share_rig import *
 
 with Shared([1, 1], {"first": 1, "second": 1}, memory="1GiB") as cluster:
