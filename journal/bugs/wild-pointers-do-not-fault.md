@@ -15,3 +15,5 @@ In new jobs, free addresses are given no access before the thread runs again. Th
 
 **What is left.** A pointer that holds the very address of another rank's memory still reaches it, and a worker keeps at most 8,000 fences: `aimed-pointers-do-not-fault.py`.
 Only a process for each thread, or protection keys, could stop the first, and the test machines have no keys. Guard markers (`MADV_GUARD_INSTALL`) take no mappings, but a trial over one home of 7 GiB took 89 ms and 14 MiB of page tables.
+
+The campaigns used to find leaked addresses as gaps between homes, which scattered homes always have. In their build, and in debug builds, the directory now checks at each job's end that it has reserved exactly what living threads list.

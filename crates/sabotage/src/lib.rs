@@ -11,6 +11,8 @@ pub const BUG_VARIABLE: &str = "TIDEWATER_BUG";
 /// Names a file. While it reads `crash STEP` or `pause STEP`, the first process to reach that step
 /// renames it by adding `.PID`, and then kills or stops itself.
 pub const TRAP_VARIABLE: &str = "TIDEWATER_TRAP";
+/// Whether to check invariants that no client could see broken.
+pub const AUDITS: bool = cfg!(any(feature = "armed", debug_assertions));
 
 macro_rules! named {
     ($(#[$doc:meta])* $kind:ident { $($(#[$about:meta])* $variant:ident $name:literal,)* }) => {

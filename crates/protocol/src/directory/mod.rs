@@ -148,6 +148,20 @@ pub struct Shown {
     pub everything: bool,
 }
 
+impl Threads {
+    /// Panics unless exactly the extents that the entries list are reserved.
+    fn audit_addresses(&self) {
+        let mut listed = Addresses::default();
+        for entry in self.entries.values().filter(|entry| !entry.exited) {
+            entry
+                .extents
+                .iter()
+                .for_each(|&it| listed.claim(it).expect("no two threads share an address"));
+        }
+        assert!(listed == self.addresses, "a job's addresses have leaked");
+    }
+}
+
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a job's addresses hold at most {most} threads of this program, not {ranks}; lower -n")]
 pub struct TooManyRanks {

@@ -105,6 +105,9 @@ impl Directory {
     }
 
     fn remove_job(&mut self, job: JobId, outcome: Outcome) {
+        if tidewater_sabotage::AUDITS {
+            self.threads(job).audit_addresses();
+        }
         let undelivered = self.threads(job).undelivered();
         if undelivered != Undelivered::default() {
             self.undelivered.push((job, undelivered));

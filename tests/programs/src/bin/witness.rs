@@ -278,22 +278,15 @@ fn probe((): ()) -> u64 {
     BEACON.address()
 }
 
-/// Addresses are handed out lowest first, so with all other children gone, a crowd of new ones
-/// must fill every gap that the job's life has left. An exit takes a while to be recorded.
+/// Threads that live at one time must have homes of their own, whatever the job has been through.
+/// The directory itself checks that none has leaked.
 fn survey_homes(ranks: &[u64]) {
-    let mut homes = Vec::new();
-    for _ in 0..100 {
-        let probes = Vec::from_iter((0..2 * size()).map(|_| tidewater::spawn(probe, ()).unwrap()));
-        probes.iter().for_each(|probe| drop(tidewater::recv_from(probe.id())));
-        probes.iter().for_each(|probe| tidewater::send(probe.id(), &[]));
-        homes = probes.into_iter().map(|probe| probe.join().unwrap()).collect();
-        homes.extend(ranks);
-        homes.sort();
-        if homes.windows(2).all(|pair| pair[1] - pair[0] == homes[1] - homes[0]) {
-            break;
-        }
-        std::thread::sleep(Duration::from_millis(200));
-    }
+    let probes = Vec::from_iter((0..2 * size()).map(|_| tidewater::spawn(probe, ()).unwrap()));
+    probes.iter().for_each(|probe| drop(tidewater::recv_from(probe.id())));
+    probes.iter().for_each(|probe| tidewater::send(probe.id(), &[]));
+    let mut homes = Vec::from_iter(probes.into_iter().map(|probe| probe.join().unwrap()));
+    homes.extend(ranks);
+    homes.sort();
     println!("homes {}", Vec::from_iter(homes.iter().map(u64::to_string)).join(" "));
 }
 

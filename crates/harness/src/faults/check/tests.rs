@@ -50,7 +50,7 @@ fn any_slip_in_what_threads_printed_is_noticed() {
         (CHILD, "child 3 4\nchild 3 4\n", SpawnOnce),
         (CHILD, "child 3 7\n", SpawnOnce),
         ("spawned 9 3\n", "", SpawnOnce),
-        ("homes 8 16 24", "homes 8 16 32", NoLeaks),
+        ("homes 8 16 24", "homes 8 16 16", NoLeaks),
         ("homes 8 16 24", "homes 8 8 8", NoLeaks),
         ("got 0 5\n", "torn page 3\ngot 0 5\n", Checkpoints),
     ] {
