@@ -12,3 +12,5 @@
 which no scheduler can meet: the nodes use 0.5 of the 2 cores, and 1.5 is less than twice 0.9.
 
 **Cost.** None that was measured.
+
+**What is left.** The case passed nine runs on idle cores, with 0.91 to 0.93 for the first tenant. In the whole suite that tenant got 0.88 again, so the case is still expected to fail.

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Runs alone.
+# Expected to fail.
 """checkpoints-eat-shares.py, on nodes that pace their workers, as they do by default."""
 import runpy
 import sys
