@@ -252,12 +252,19 @@ impl Supervisor {
                     () = self.until_it_should_serve(), if may_restart => return Ok(()),
                 }
                 self.check_copy(others).await?;
-                self.promote(others, id).await?;
+                promote(others, id).await;
             }
-            self.own_etcd.call(&Range::key(QUORUM)).await;
-            self.disk.note_voting(true)?;
+            let vote = async {
+                if learner.is_some() {
+                    self.end_joining().await?;
+                }
+                self.own_etcd.call(&Range::key(QUORUM)).await;
+                self.disk.note_voting(true)?;
+                self.keep_checking().await
+            };
+            // The copy that it was sent may be past the quota, and then even its first write needs room.
             tokio::select! {
-                failure = self.keep_checking() => failure,
+                failure = vote => failure,
                 never = self.keep_room(&self.own_etcd) => match never {},
             }
         };
@@ -403,22 +410,26 @@ impl Supervisor {
         }
     }
 
-    /// etcd refuses for as long as the learner is behind.
-    async fn promote(&self, others: &Client, id: u64) -> Result<()> {
-        loop {
-            let request = PromoteMember { id };
-            let promoted = timeout(REQUEST_DEADLINE, change_members(others, &request)).await;
-            let votes = |member: &Member| member.id == id && !member.is_learner;
-            if matches!(promoted, Ok(Ok(()))) || members(others).await.iter().any(votes) {
-                // etcd saves that an entry is committed only along with a later one. Without this,
-                // a member that resumed could take us for a learner still.
-                write(&self.own_etcd).await;
-                self.withdraw_damage_report().await;
-                tracing::info!("etcd has caught up, and votes again");
-                return Ok(self.disk.end_joining()?);
-            }
-            sleep(POLL).await;
+    async fn end_joining(&self) -> Result<()> {
+        // etcd saves that an entry is committed only along with a later one. Without this,
+        // a member that resumed could take us for a learner still.
+        write(&self.own_etcd).await;
+        self.withdraw_damage_report().await;
+        tracing::info!("etcd has caught up, and votes again");
+        Ok(self.disk.end_joining()?)
+    }
+}
+
+/// etcd refuses for as long as the learner is behind.
+async fn promote(others: &Client, id: u64) {
+    loop {
+        let request = PromoteMember { id };
+        let promoted = timeout(REQUEST_DEADLINE, change_members(others, &request)).await;
+        let votes = |member: &Member| member.id == id && !member.is_learner;
+        if matches!(promoted, Ok(Ok(()))) || members(others).await.iter().any(votes) {
+            return;
         }
+        sleep(POLL).await;
     }
 }
 
