@@ -114,17 +114,23 @@ fn copy_flowing_pipe(pipe: File, scratch: &Path) -> Result<Stdin> {
     let mut least_bytes = 1;
     loop {
         let has_ended = !events(&pipe, PollFlags::RDHUP, WATCH_EVERY)?.is_empty();
-        let (twin, bytes) = (twin_of(&pipe)?, rustix::io::ioctl_fionread(&pipe)?);
+        let (twin, bytes) = (twin_of(&pipe), rustix::io::ioctl_fionread(&pipe)?);
         if bytes < least_bytes {
             // It is another process's to read.
             return Ok(Stdin::Unsent);
-        } else if has_ended {
-            return copy(twin.bytes, scratch);
-        } else if twin.is_full {
-            drop(waiting);
-            return copy_and_refill(pipe, scratch);
         }
-        least_bytes = bytes;
+        match twin {
+            Ok(twin) if has_ended => return copy(twin.bytes, scratch),
+            Ok(twin) if !twin.is_full => least_bytes = bytes,
+            Err(error) if error.kind() != io::ErrorKind::PermissionDenied => {
+                return Err(error.into());
+            }
+            // Linux refuses a twin once this user's pipes hold too much.
+            _ => {
+                drop(waiting);
+                return copy_and_refill(pipe, scratch);
+            }
+        }
     }
 }
 

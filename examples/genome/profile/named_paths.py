@@ -14,17 +14,26 @@ MKDIR = re.compile(r"\bmkdir\s[^;&|\n$`]*")
 QUOTED = re.compile(r"""'[^']*'|"[^"]*"|\(\(.*?\)\)|\\.""")
 # A `.` is more often where a command writes, which needs nothing shipped.
 WALK_OF_THIS_FOLDER = re.compile(r"\b(?:find|tar|zip|ls|du|tree|grep\s+-\w*[rR]\w*)\s(?:[^;&|\n]*\s)?(?<!-C )\./?(?![^\s;&|)])")
+# What follows a computed part is no path by itself.
+AFTER_COMPUTED = re.compile(r"""[)`]"?/""")
+# With `-C`, its `.` is that folder.
+TAR_ELSEWHERE = re.compile(r"\btar\s(?:(?!\s\./?\s)[^;&|\n])*-C\s+(?!\./?\s)")
+# A folder that is named only in a message, as the target of a copy or after a flag for output, is not read.
+UNREAD = re.compile(r"\becho\s[^;&|\n$`<>()]*(?=[;&\n]|$)|(\b(?:cp|mv)\s[^;&|\n<>]*\s)[^\s;&|<>]+(?=\s*(?:[;&\n]|$))|\s--?o(?:ut(?:put)?(?:[-_]?dir)?)?[\s=]+[^\s;&|]+")
 
 
 def words_of(command: str) -> set[str]:
-    return set(re.findall(r"[^\s\"'`=<>|;&(),]+", THIS_FOLDER.sub(r"\1", command)))
+    return set(re.findall(r"[^\s\"'`=<>|;&(),]+", AFTER_COMPUTED.sub(" $_/", THIS_FOLDER.sub(r"\1", command))))
 
 
 def named_paths(command: str, inputs: list[str]) -> list[str]:
     words, unquoted = words_of(MKDIR.sub("", command)), QUOTED.sub("_", command)
+    if not re.search(r"\s(?:-t|--target-directory)\b", command):
+        read = words_of(UNREAD.sub(r"\1 ", MKDIR.sub("", command)))
+        words = {word for word in words if word in read or not os.path.isdir(word)}
     patterns = [word for word in words if re.search(r"[*?[]", word) and (word.strip("*?./") or word in words_of(unquoted))]
     patterns += [f"{glob.escape(word)}.*" for word in words if os.path.basename(word) and (os.path.dirname(word) or os.path.isfile(word))]
-    patterns += ["*", ".*"] if WALK_OF_THIS_FOLDER.search(unquoted) else []
+    patterns += ["*", ".*"] if WALK_OF_THIS_FOLDER.search(TAR_ELSEWHERE.sub("", unquoted)) else []
     paths = words | ({path for pattern in patterns for path in glob.glob(pattern)} - {".git"})
     return [part for path in paths if is_the_workflows(path, inputs) for part in readable_parts(path)]
 

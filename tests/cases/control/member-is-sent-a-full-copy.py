@@ -15,7 +15,7 @@ with Cluster(nodes=1, heads=3) as cluster:
     until(lambda: cluster.call("health", "--wait", limit=10)[0] == 0, 90) or cannot_tell("the cluster did not start")
     while database(cluster, 0).stat().st_size < QUOTA + (1 << 20):
         job = cluster.detach(program, "--", "tick", 1, "x" * 125_000, "y" * 125_000)
-        cluster.call("wait", job)
+        cluster.call("cancel", "--force", job)
         cluster.call("rm", job)
     outgrow_the_log(cluster)
     cluster.kill("etcd2")
