@@ -11,3 +11,5 @@
 **Test.** `tests/cases/shares/lone-thread-stalls-a-coupled-job.py`, and `a_coupled_job_leaves_the_node_that_a_lone_thread_takes`.
 
 **Cost.** The job pauses while two ranks cross. It then still loses about 6% at its barriers, and 12% on a busy host, even in the control.
+
+**Still open.** In one run on a quiet machine the two moves were made at once, and the coupled job still got 1.78 of 2 CPUs, while the nodes used 0.20. Its checkpoints are suspected, but it was not traced. The case is marked as expected to fail again.

@@ -4,9 +4,8 @@
 at a barrier every 20 ms. The other then starts one busy thread. They are due 2 and 1 CPUs. Moving two ranks, once, takes about 8 s
 and gives them that: three ranks on each of two nodes, and the lone thread on the third.
 
-Instead the lone thread is sent from node to node, and takes nearly all of each. The coupled job waits for the ranks beside it,
-and two nodes stand nearly idle for about a minute. In the control the ranks hold 1 MiB."""
-# Runs alone.
+Those moves are made, but the coupled job can still be over a tenth short. In the control the ranks hold 1 MiB."""
+# Expected to fail.
 from share_rig import *
 
 with Shared([1, 1, 1], {"coupled": 1, "lone": 1}, node_flags=["--link", "1Gbit"]) as cluster:
