@@ -159,7 +159,7 @@ impl Fetch {
             &client,
             job.reference(),
             &self.output_dir,
-            self.overwrite,
+            fetch::Options { overwrite: self.overwrite, is_staged: false },
             &inputs,
             &mut paths,
         );

@@ -104,6 +104,11 @@ pub struct Args {
     /// Where to put the files that the job writes
     #[arg(long, default_value = ".", value_name = "DIR", conflicts_with = "detach")]
     output_dir: PathBuf,
+    // Only the Snakemake profile uses this. It is off because a link to a folder is then right only
+    // once the files have been moved. See journal/bugs/tasks-link-leads-to-another-tasks-file.md.
+    /// The files will be moved from --output-dir to this folder
+    #[arg(long, hide = true)]
+    staged: bool,
     // This keeps the job's own names for its files. It is off because it destroys local files. Turn
     // it on when those are an earlier run's, and can go. Nothing was measured, and no journal entry
     // covers it.
@@ -197,7 +202,7 @@ impl Args {
                 &attached,
                 job.into(),
                 &self.output_dir,
-                self.overwrite,
+fetch::Options { overwrite: self.overwrite, is_staged: self.staged },
                 &inputs,
                 &mut Vec::new(),
             )

@@ -33,7 +33,7 @@ def run(rule: str, shell: str, command: str, inputs: list[str], products: list[s
 
     options = [f"--env={name}" for name in os.environ if not name.startswith("TIDEWATER_") and name not in ("PWD", "OLDPWD")]
     options += [f"--env={name}=/tmp" for name in SCRATCH_VARIABLES]
-    options += ["--queue", "--no-base-names", "--find-commands", "--stdin=/dev/null", f"--name={rule}"]
+    options += ["--queue", "--no-base-names", "--find-commands", "--staged", "--stdin=/dev/null", f"--name={rule}"]
     os.makedirs(".snakemake", exist_ok=True)
     fetched = Path(tempfile.mkdtemp(prefix="tidewater-", dir=".snakemake"), "files")
     for _ in range(MOST_UPLOADS):

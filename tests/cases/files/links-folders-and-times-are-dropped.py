@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A script leaves symbolic links, empty folders, and files with times that matter. They must arrive as a native run leaves them.
 
-A link must lead to the job's own file even if that has to be given another name. One that leads to none of them is left out, and named.
+A link must lead to the job's own file even if that has to be given another name. One that leads out of the folder is left out, and named.
 """
 import os
 import subprocess
@@ -23,7 +23,7 @@ for folder in native, taken:
     folder.mkdir()
 (taken / "result").write_text("the user's")
 subprocess.run(["bash", "-ec", SCRIPT], cwd=native, check=True)
-LEFT_OUT = ["dangling", "outside", "loop"]
+LEFT_OUT = ["outside"]
 for name in LEFT_OUT:
     (native / name).unlink()
 with Cluster(nodes=2) as cluster:

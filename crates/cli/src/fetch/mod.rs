@@ -5,18 +5,20 @@
 //! Nothing gets a permission that the user's umask withholds, or a set-id bit.
 //! A fetch succeeds only once every file, and the name that leads to it, is safe on the disk.
 
-use crate::fetched_links::{Links, Target};
+mod linking;
+
+use crate::fetched_links::{Links, Name};
 use crate::own_folders::OwnFolders;
 use crate::show;
 use anyhow::{Context, Result, ensure};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Permissions};
 use std::io::{self, BufRead, BufReader, ErrorKind};
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 use tempfile::TempPath;
-use tidewater_client::{Client, Error, InputPaths, path_from};
+use tidewater_client::{Client, Error, InputPaths};
 use tidewater_model::JobRef;
 use tidewater_model::api::{JobInfo, OutputFile};
 use tidewater_model::output_names::{OutputNames, with_suffix};
@@ -25,13 +27,20 @@ const STATUS_LOST: u16 = 410;
 
 const DRAFT: &str = ".tidewater-";
 
+#[derive(Clone, Copy)]
+pub struct Options {
+    pub overwrite: bool,
+    /// The caller will move the files in among the inputs. So a link to a folder stays a link, and one that dangles is left out.
+    pub is_staged: bool,
+}
+
 /// Copies the job's files into `dir`, and adds each one's path to `paths`. Where threads chose the
 /// same name, the lowest keeps it and the others get `NAME.thread-ID`, or in an array `NAME.task-INDEX`.
 pub fn files(
     client: &Client,
     job: JobRef,
     dir: &Path,
-    overwrite: bool,
+    Options { overwrite, is_staged }: Options,
     inputs: &InputPaths,
     paths: &mut Vec<PathBuf>,
 ) -> Result<()> {
@@ -42,21 +51,22 @@ pub fn files(
         files => (files?, Ok(())),
     };
     let links = Links::new(&files, inputs);
-    links.sort(&mut files);
-    let (names, folders) = Default::default();
-    let mut fetch = Fetch { client, job, dir, overwrite, names, folders, links };
+    files.sort_by_key(|it| (it.task, it.thread, it.link.is_some(), it.is_folder));
+    let (names, folders, mirrors) = Default::default();
+    let mut fetch = Fetch { client, job, dir, overwrite, is_staged, names, folders, links, mirrors };
     let new_levels = dir.ancestors().take_while(|it| !it.exists()).count();
     let (mut renamed, mut failures) = (Vec::new(), 0);
-    let mut queue = VecDeque::from_iter(files.iter().map(|file| (file, None)));
-    while let Some((file, way)) = queue.pop_front() {
+    let (mut unnamed, mut unmade) = (files.iter().map(|file| (file, None)), BTreeMap::new());
+    while let Some((file, way)) = unnamed.next().or_else(|| Some(unmade.pop_first()?.1)) {
         // A link takes its name in its turn, but is made once every folder is there.
         if file.link.is_some() && way.is_none() {
-            queue.push_back((file, Some(fetch.make_way(file))));
+            let turn = (fetch.links.order(file), unmade.len());
+unmade.insert(turn, (file, Some(fetch.make_way(file))));
             continue;
         }
         match way.unwrap_or_else(|| fetch.make_way(file)).and_then(|way| fetch.file(file, way)) {
             Ok(None) => show::note(format_args!(
-                "the link {:?} is left out, since {:?} is not among its thread's results",
+                "the link {:?} is left out, since {:?} is not among the job's results",
                 file.name,
                 file.link.as_deref().unwrap_or_default()
             )),
@@ -74,10 +84,11 @@ pub fn files(
             }
         }
     }
+    let mirrors = Vec::from_iter(fetch.mirrors.values().map(|it| dir.join(it)));
     let inner =
         paths.iter().flat_map(|it| it.ancestors().skip(1).take_while(|it| it.starts_with(dir)));
     let outer = dir.ancestors().take(new_levels + 1).filter(|_| !paths.is_empty());
-    for folder in BTreeSet::from_iter(inner.chain(outer)) {
+    for folder in BTreeSet::from_iter(inner.chain(outer).chain(mirrors.iter().map(PathBuf::as_path))) {
         sync_folder(folder).with_context(|| folder.display().to_string())?;
     }
     if let Some(example) = renamed.first() {
@@ -97,9 +108,12 @@ struct Fetch<'a> {
     job: JobRef,
     dir: &'a Path,
     overwrite: bool,
+    is_staged: bool,
     names: OutputNames,
     folders: OwnFolders,
     links: Links<'a>,
+    /// The place of each folder's [mirror](linking).
+    mirrors: BTreeMap<Name, PathBuf>,
 }
 
 struct Way {
@@ -135,6 +149,9 @@ impl Fetch<'_> {
             self.enter(&parent, name, mode).with_context(|| parent.join(name).display().to_string())
         })?;
         self.links.note(file, 1, folder.strip_prefix(self.dir)?);
+        if file.link.is_some() && !Path::new(&file.name).ends_with(name) {
+self.links.note_renamed(&Name::of(file));
+}
         Ok(Way { folder, name: name.clone(), wanted })
     }
 
@@ -143,14 +160,19 @@ impl Fetch<'_> {
         let Way { folder, ref name, wanted } = way;
         let path = if file.is_folder {
             self.enter(&folder, name, file.mode)
-        } else if file.link.is_some() {
-            let Some(target) = self.link_target(file, &folder, name) else { return Ok(None) };
-            self.place_link(&target, &folder, name)
+        } else if let Some(said) = &file.link {
+            let Some(end) = self.links.target(file) else { return Ok(None) };
+            let made = self.link(&end, said.starts_with('/'), &folder, name);
+            let Some(path) = made.transpose() else { return Ok(None) };
+            path
         } else {
             self.place(self.draft(file, &folder)?, &folder, name)
         };
         let path = path.with_context(|| wanted.display().to_string())?;
         self.links.note(file, 0, path.strip_prefix(self.dir)?);
+        if file.link.is_some() && !path.exists() {
+            show::note(format_args!("the link {} leads to nothing here", path.display()));
+        }
         if path != wanted {
             let advice = if self.overwrite { "" } else { "; --overwrite replaces files" };
             show::note(format_args!(
@@ -161,33 +183,6 @@ impl Fetch<'_> {
             self.names.take(path.strip_prefix(self.dir)?);
         }
         Ok(Some(Placed { path, is_renamed: wanted != self.dir.join(&file.name) }))
-    }
-
-    /// What the link must say in `folder`, if it may be made.
-    fn link_target(&self, link: &OutputFile, folder: &Path, name: &str) -> Option<PathBuf> {
-        self.links.targets(link).into_iter().find_map(|target| match target {
-            // A folder of the user's holds more than the job's files.
-            Target::Delivered(place) if self.folders.is_users(&self.dir.join(".").join(&place)) => {
-                None
-            }
-            Target::Delivered(place) => {
-                Some(path_from(folder.strip_prefix(self.dir).ok()?, &place))
-            }
-            Target::Input(path) => {
-                let real = path.canonicalize().ok()?;
-                // The way to the input may be through the link that this one replaces.
-                let path = if folder.join(name).is_symlink() { real } else { path };
-                match link.link.as_ref()?.starts_with('/') {
-                    true => Some(path),
-                    false => Some(path_from(&folder.canonicalize().ok()?, &path)),
-                }
-            }
-        })
-    }
-
-    fn place_link(&self, target: &Path, folder: &Path, name: &str) -> io::Result<PathBuf> {
-        let link = tempfile::Builder::new().prefix(DRAFT).make_in(folder, |it| symlink(target, it));
-        self.place(link?.into_temp_path(), folder, name)
     }
 
     /// The whole file, under a name of its own.
@@ -234,7 +229,8 @@ impl Fetch<'_> {
         if self.overwrite && !found.is_dir() && (found.is_symlink() || !is_link) {
             draft.persist(&path)?;
         } else if is_link {
-            if path.canonicalize().ok() != Some(draft.canonicalize()?) {
+            let has_same_end = draft.canonicalize().is_ok_and(|it| path.canonicalize().ok() == Some(it));
+            if !has_same_end && path.read_link().ok() != Some(draft.read_link()?) {
                 return self.place(draft, folder, &self.beside(name));
             }
         } else if path.is_file() && are_equal(&draft, &path).unwrap_or(false) {

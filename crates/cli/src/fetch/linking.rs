@@ -1,0 +1,95 @@
+//! Makes a job's links, once its files and folders are in place.
+//!
+//! No folder here may be what a thread saw: its files may have been renamed, or lie apart from its inputs or among
+//! the user's own. A link to such a folder becomes a mirror, which is a folder with a link to each thing that the thread had there.
+
+use super::{DRAFT, Fetch};
+use crate::fetched_links::Name;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+use tidewater_client::path_from;
+use tidewater_model::{api::OutputFile, output_names::OutputNames};
+
+impl Fetch<'_> {
+    /// Makes `name` in `folder` lead to `end`. Returns `None` if it is left out.
+    pub(super) fn link(
+        &mut self,
+        end: &Name,
+        is_absolute: bool,
+        folder: &Path,
+        name: &str,
+    ) -> io::Result<Option<PathBuf>> {
+        let here = folder.strip_prefix(self.dir).map_err(io::Error::other)?;
+        let is_whole = |local: &Path| self.is_staged || self.links.is_all_in(end, local, self.dir);
+        let delivered = self.links.place(end).filter(|place| {
+            let path = self.dir.join(".").join(place);
+            path.is_symlink() || path.is_file() || !self.is_users(place) && is_whole(&path)
+        });
+        let target = if let Some(place) = delivered.or(self.mirrors.get(end)) {
+            path_from(here, place)
+        } else if let Some(input) = self.links.input(end).filter(|it| is_whole(it)) {
+            // The way to the input may be through the link that this one replaces.
+            let input = if folder.join(name).is_symlink() { input.canonicalize()? } else { input };
+            if is_absolute { input } else { path_from(&folder.canonicalize()?, &input) }
+        } else if self.is_staged {
+            return Ok(None);
+        } else if !self.links.entries(end).is_empty() {
+            return self.mirror(end, is_absolute, folder, name).map(Some);
+        } else if let Some(place) = self.place_of_absent(end, here) {
+            path_from(here, &place)
+        } else {
+            return Ok(None);
+        };
+        let link = tempfile::Builder::new().prefix(DRAFT).make_in(folder, |it| symlink(&target, it));
+        self.place(link?.into_temp_path(), folder, name).map(Some)
+    }
+
+    fn mirror(
+        &mut self,
+        end: &Name,
+        is_absolute: bool,
+        folder: &Path,
+        name: &str,
+    ) -> io::Result<PathBuf> {
+        let wanted = folder.join(name);
+        if self.folders.is_users(&wanted) {
+            return self.mirror(end, is_absolute, folder, &self.beside(name));
+        } else if self.overwrite && wanted.is_symlink() && !self.links.leads_to_input(&wanted) {
+            fs::remove_file(&wanted)?;
+        }
+        let path = self.enter(folder, name, OutputFile::USUAL_FOLDER_MODE)?;
+        let place = path.strip_prefix(self.dir).map_err(io::Error::other)?;
+        self.mirrors.insert(end.clone(), place.into());
+        let (mut names, is_users) = (OutputNames::default(), self.folders.is_users(&path));
+        for entry in self.links.entries(end) {
+            if let Some([name]) = names.choose(&entry, "link", |_| is_users).as_deref() {
+                self.link(&end.join(&entry), is_absolute, &path, name)?;
+            }
+        }
+        Ok(path)
+    }
+
+    /// Where a link in the folder `here` may lead, if its thread had nothing at its end.
+    fn place_of_absent(&self, end: &Name, here: &Path) -> Option<PathBuf> {
+        if let Some(place) = self.links.place_in_task(end) {
+            return (!self.is_users(place)).then(|| place.clone());
+        }
+        let (folder, rest) = self.links.vacancy(end)?;
+        let first = folder.join(rest.iter().next()?);
+        let path = self.dir.join(&first);
+        let loops = rustix::fs::stat(&path).is_err_and(|it| it == rustix::io::Errno::LOOP);
+        let is_absent = fs::symlink_metadata(&path).is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
+        let is_promised = self.names.first_taken_part(first.to_str()?).is_some();
+        // What the user makes there later must not be laid open to whoever is sent the link's folder.
+        let is_private = rest.iter().any(|it| it.as_encoded_bytes().starts_with(b"."))
+            || self.is_users(folder) && !folder.starts_with(here);
+        let is_free = is_absent && (!is_promised || self.links.is_link(end));
+        (!is_private && (loops || is_free)).then(|| folder.join(rest))
+    }
+
+    /// Such a folder holds more than the job's files.
+    fn is_users(&self, place: &Path) -> bool {
+        self.folders.is_users(&self.dir.join(".").join(place))
+    }
+}
