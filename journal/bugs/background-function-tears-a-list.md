@@ -1,11 +1,13 @@
-# A run in a background function drains its loop's list
+# A run in a background function drained its loop's list
 
 **How it showed.** A loop over a piped list of more than 1 MiB stopped after two lines.
 
 **Found by.** An independent tester of the client's fixes.
 
-**Cause.** `run` knows the background by an ignored SIGINT, which bash does not pass on through a function.
+**Cause.** `run` knew the background by an ignored SIGINT, which bash does not pass on through a function, nor `timeout` at all.
 
-**Fix.** None yet.
+**Fix.** Before `run` drains a pipe, it looks at each shell from which it inherited that. The shell must be asleep, have started nothing since but the rest of a pipeline, and have no other child with that input. Otherwise the pipe is not sent.
 
-**Test.** `tests/cases/clients/background-function-tears-a-list.py`, which is expected to fail.
+**Test.** `tests/cases/clients/background-function-tears-a-list.py`.
+
+**Cost.** Such a job needs `--stdin -` if it does read over 1 MiB. A parent that is no shell is still trusted to wait.

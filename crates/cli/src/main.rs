@@ -19,6 +19,7 @@ mod jobs;
 mod listings;
 mod own_folders;
 mod private_cluster;
+mod processes;
 mod run;
 mod show;
 mod status_line;

@@ -138,8 +138,7 @@ impl Args {
         let remote_inputs: Result<_, _> =
             urls.map(|it| it.to_string_lossy().parse::<Url>()).collect();
         let remote_inputs = remote_inputs.map_err(anyhow::Error::msg)?;
-        let scratch = private_folder()?;
-        let stdin = stdin::prepare(self.stdin.as_deref(), self.detach, scratch.path())?;
+        let stdin = stdin::prepare(self.stdin.as_deref(), self.detach)?;
         if !self.detach {
             fetch::check_folder(&self.output_dir)?;
         }
@@ -181,7 +180,7 @@ impl Args {
         let (prepared, inputs) = (upload(&client, &launch)?, launch.input_paths()?);
         let canceller = Canceller::on_interrupts(attached.clone(), parting)?;
         let submitted = submit(&client, &launch, prepared)?;
-        drop(scratch);
+        drop(stdin);
         if self.detach {
             if canceller.watch(submitted.id)? {
                 show::note(format_args!("job {} was cancelled", submitted.id));
@@ -212,6 +211,11 @@ fetch::Options { overwrite: self.overwrite, is_staged: self.staged },
             show::note(format_args!(
                 "`tidewater fetch {job}` gets the files that were not published"
             ));
+        } else if let Some(cluster) = &mut private
+            && attached.all_files(job).map_or(true, |all| all.iter().any(|it| it.link.is_some()))
+        {
+            // Links are not published, and the job's notice says that `fetch` gets them.
+            cluster.keep_folder();
         }
         if let Err(missing) = fetch::check_complete(&ended) {
             show::note(missing);
@@ -268,7 +272,7 @@ fn attend(
 }
 
 /// For the job's standard input or its results, which no other user may read.
-fn private_folder() -> io::Result<TempDir> {
+pub fn private_folder() -> io::Result<TempDir> {
     tempfile::Builder::new()
         .prefix("tidewater-")
         .permissions(Permissions::from_mode(0o700))

@@ -4,16 +4,17 @@
 //! But one that a script has merely inherited may never end, or may be the script's list of jobs. So that
 //! is copied only if it can be left as it was. Otherwise the job fails if it reads it. It is never shown as empty.
 
+use crate::processes::{self, is_in_background, parent_of, reads};
 use crate::show;
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Mode, OFlags};
 use rustix::net::{RecvFlags, recv};
 use rustix::pipe::{SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, tee};
-use signal_hook::consts::SIGINT;
+use tempfile::TempDir;
 use std::fs::{self, File, Metadata};
 use std::io::{self, IsTerminal, Read, Seek, Write};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
 use std::os::unix::process::parent_id;
 use std::path::{Path, PathBuf};
@@ -34,7 +35,7 @@ const OWN_PATH: &str = "/proc/self/fd/0";
 
 pub enum Stdin {
     Empty,
-    File(PathBuf),
+    File { path: PathBuf, _held: (TempDir, Option<File>) },
     Unsent,
 }
 
@@ -43,7 +44,7 @@ impl Stdin {
         let name = match self {
             Self::Empty => return launch,
             Self::Unsent => String::new(),
-            Self::File(file) => {
+            Self::File { path: file, .. } => {
                 launch.inputs.push(file.clone());
                 file.file_name().expect("a file has a name").to_string_lossy().into()
             }
@@ -54,21 +55,16 @@ impl Stdin {
     }
 }
 
-/// Decides what the job reads. `chosen` is the value of `--stdin`. A copy is made in `scratch`.
-pub fn prepare(chosen: Option<&Path>, detach: bool, scratch: &Path) -> Result<Stdin> {
+/// Decides what the job reads. `chosen` is the value of `--stdin`.
+pub fn prepare(chosen: Option<&Path>, detach: bool) -> Result<Stdin> {
     let mut own = File::from(io::stdin().as_fd().try_clone_to_owned()?);
     let about = own.metadata()?;
     match chosen {
-        Some(path) if path == "-" => copy(own, scratch),
-        Some(path) if path.is_file() => {
-            // The job's folder shows every input that has a name of the user's.
-            let link = scratch.join(STDIN_FILE_NAME);
-            std::os::unix::fs::symlink(std::path::absolute(path)?, &link)?;
-            Ok(Stdin::File(link))
-        }
+        Some(path) if path == "-" => copy(own),
+        Some(path) if path.is_file() => named(&std::path::absolute(path)?, STDIN_FILE_NAME, None),
         Some(path) => {
             let file = File::open(path).map_err(anyhow::Error::from);
-            let copied = file.and_then(|file| copy(file, scratch));
+            let copied = file.and_then(|file| copy(file));
             copied.with_context(|| format!("--stdin {} is not a file", path.display()))
         }
         None if own.is_terminal() || is_null(&about) || about.is_dir() => Ok(Stdin::Empty),
@@ -77,11 +73,11 @@ pub fn prepare(chosen: Option<&Path>, detach: bool, scratch: &Path) -> Result<St
         // A script may be reading its list of jobs from it.
         None if about.is_file() => {
             let offset = own.stream_position()?;
-            copy_to(Unmoved { file: own, offset }, scratch.join(STDIN_FILE_NAME))
+            copy_to(Unmoved { file: own, offset }, STDIN_FILE_NAME)
         }
-        None if !is_inherited(&about) => copy(own, scratch),
-        None if is_redirected_by_dash(&about) => copy_and_refill(own, scratch),
-        None => copy_inherited_stream(own, &about, detach, scratch),
+        None if !is_inherited(&about) => copy(own),
+        None if is_redirected_by_dash(&about) => copy_and_refill(own),
+        None => copy_inherited_stream(own, &about, detach),
     }
 }
 
@@ -89,25 +85,24 @@ fn copy_inherited_stream(
     own: File,
     about: &Metadata,
     detach: bool,
-    scratch: &Path,
 ) -> Result<Stdin> {
     events(&own, PollFlags::RDHUP, END_TIMEOUT)?;
     let _turn = lock_pipe();
     match events(&own, PollFlags::IN | PollFlags::RDHUP, Timespec::default())? {
         PollFlags::HUP => Ok(Stdin::Empty),
         ready if ready.contains(PollFlags::HUP) && about.file_type().is_fifo() => {
-            copy(twin_of(&own)?.bytes, scratch)
+            copy(twin_of(&own)?.bytes)
         }
         ready if ready.is_empty() || detach => Ok(Stdin::Unsent),
-        _ if reads(parent_id(), about) == Some(false) => copy(own, scratch),
-        ready if ready.contains(PollFlags::RDHUP) => peek(&own, scratch),
+        _ if reads(parent_id(), about) == Some(false) => copy(own),
+        ready if ready.contains(PollFlags::RDHUP) => peek(&own),
         _ if is_in_background(about) || open_for_refill().is_err() => Ok(Stdin::Unsent),
-        _ => copy_flowing_pipe(own, scratch),
+        _ => copy_flowing_pipe(own),
     }
 }
 
 /// Takes nothing from the pipe, unless it cannot end otherwise.
-fn copy_flowing_pipe(pipe: File, scratch: &Path) -> Result<Stdin> {
+fn copy_flowing_pipe(pipe: File) -> Result<Stdin> {
     let waiting = explain_wait();
     // If it may not grow, it is only full sooner.
     _ = fcntl_setpipe_size(&pipe, LARGEST_PIPE_BYTES);
@@ -120,15 +115,16 @@ fn copy_flowing_pipe(pipe: File, scratch: &Path) -> Result<Stdin> {
             return Ok(Stdin::Unsent);
         }
         match twin {
-            Ok(twin) if has_ended => return copy(twin.bytes, scratch),
+            Ok(twin) if has_ended => return copy(twin.bytes),
             Ok(twin) if !twin.is_full => least_bytes = bytes,
             Err(error) if error.kind() != io::ErrorKind::PermissionDenied => {
                 return Err(error.into());
             }
+            _ if processes::may_shell_go_on(&pipe.metadata()?) => return Ok(Stdin::Unsent),
             // Linux refuses a twin once this user's pipes hold too much.
             _ => {
                 drop(waiting);
-                return copy_and_refill(pipe, scratch);
+                return copy_and_refill(pipe);
             }
         }
     }
@@ -141,26 +137,6 @@ fn lock_pipe() -> io::Result<File> {
     pipe.lock().map(|()| pipe)
 }
 
-/// Whether a script with the same standard input goes on meanwhile. Its `&` makes a command ignore SIGINT.
-fn is_in_background(about: &Metadata) -> bool {
-    let ignores_sigint = |process| {
-        let mask = status_of(process, "SigIgn:").and_then(|it| u64::from_str_radix(&it, 16).ok());
-        mask.is_some_and(|it| it & 1 << (SIGINT - 1) != 0)
-    };
-    let ancestors = std::iter::successors(Some(parent_id()), |it| parent_of(*it));
-    ignores_sigint(std::process::id())
-        && !ancestors.take_while(|it| reads(*it, about) == Some(true)).all(ignores_sigint)
-}
-
-fn parent_of(process: u32) -> Option<u32> {
-    status_of(process, "PPid:")?.parse().ok()
-}
-
-fn status_of(process: u32, field: &str) -> Option<String> {
-    let status = fs::read_to_string(format!("/proc/{process}/status")).ok()?;
-    status.lines().find_map(|it| Some(it.strip_prefix(field)?.trim().into()))
-}
-
 fn is_null(about: &Metadata) -> bool {
     about.file_type().is_char_device() && about.rdev() == rustix::fs::makedev(1, 3)
 }
@@ -171,34 +147,17 @@ fn is_inherited(about: &Metadata) -> bool {
     about.file_type().is_socket() || reads(parent_id(), about) != Some(false)
 }
 
-/// Whether that is the process's standard input, if this user may know.
-fn reads(process: u32, about: &Metadata) -> Option<bool> {
-    fs::metadata(format!("/proc/{process}/fd/0")).ok().map(|it| is_same(&it, about))
-}
-
-fn is_same(one: &Metadata, other: &Metadata) -> bool {
-    (one.dev(), one.ino()) == (other.dev(), other.ino())
-}
-
 /// dash makes a command's redirection in the shell itself, so that looks inherited. But the shell's
 /// own parent lacks such a named pipe, and a long here-document is written by its child.
 fn is_redirected_by_dash(about: &Metadata) -> bool {
     let shell = parent_id();
-    let read = |name: &str| fs::read_to_string(format!("/proc/{shell}/{name}")).unwrap_or_default();
-    if !about.file_type().is_fifo()
-        || !fs::read_link(format!("/proc/{shell}/exe")).is_ok_and(|it| it.ends_with("dash"))
+    if !about.file_type().is_fifo() || !processes::executes(shell, "dash")
     {
         return false;
     } else if is_named() {
         return parent_of(shell).and_then(|it| reads(it, about)) == Some(false);
     }
-    let children = read(&format!("task/{shell}/children"));
-    let open = children.split_whitespace().flat_map(|it| fs::read_dir(format!("/proc/{it}/fd")));
-    let written = open
-        .flatten()
-        .flatten()
-        .filter(|it| it.metadata().is_ok_and(|link| link.mode() & 0o200 != 0));
-    written.flat_map(|it| fs::metadata(it.path())).any(|it| is_same(&it, about))
+    processes::children_of(shell).into_iter().any(|it| processes::writes(it, about))
 }
 
 fn is_named() -> bool {
@@ -229,15 +188,14 @@ fn twin_of(pipe: &File) -> io::Result<Twin> {
 }
 
 /// Copies a socket whose peer has finished, and leaves it as it was.
-fn peek(socket: &File, scratch: &Path) -> Result<Stdin> {
+fn peek(socket: &File) -> Result<Stdin> {
     let mut bytes = vec![0; rustix::io::ioctl_fionread(socket)? as usize];
     if bytes.is_empty() {
         return Ok(Stdin::Empty);
     } else if recv(socket, &mut bytes[..], RecvFlags::PEEK)?.0 < bytes.len() {
         return Ok(Stdin::Unsent);
     }
-    fs::write(scratch.join(STDIN_PIPE_NAME), bytes)?;
-    Ok(Stdin::File(scratch.join(STDIN_PIPE_NAME)))
+    copy_to(&bytes[..], STDIN_PIPE_NAME)
 }
 
 /// Fails for a socket, and for another user's pipe.
@@ -246,9 +204,9 @@ fn open_for_refill() -> io::Result<File> {
 }
 
 /// Reads the pipe to its end, and puts the same bytes into it again for the script.
-fn copy_and_refill(own: File, scratch: &Path) -> Result<Stdin> {
-    let copied = copy(own.try_clone()?, scratch)?;
-    let Stdin::File(path) = &copied else { return Ok(copied) };
+fn copy_and_refill(own: File) -> Result<Stdin> {
+    let copied = copy(own.try_clone()?)?;
+    let Stdin::File { path, .. } = &copied else { return Ok(copied) };
     let (bytes, mut pipe) = (File::open(path)?, open_for_refill()?);
     let len = bytes.metadata()?.len() as usize;
     if len <= LARGEST_PIPE_BYTES && fcntl_setpipe_size(&pipe, len).is_ok() {
@@ -278,17 +236,30 @@ fn explain_wait() -> mpsc::Sender<()> {
     waiting
 }
 
-fn copy(from: File, scratch: &Path) -> Result<Stdin> {
+fn copy(from: File) -> Result<Stdin> {
     let name = if from.metadata()?.is_file() { STDIN_FILE_NAME } else { STDIN_PIPE_NAME };
-    copy_to(Blocking(from), scratch.join(name))
+    copy_to(Blocking(from), name)
 }
 
-fn copy_to(mut from: impl Read, path: PathBuf) -> Result<Stdin> {
+/// The copy has no name, so it goes with this process, however that ends.
+fn copy_to(mut from: impl Read, name: &str) -> Result<Stdin> {
     let _waiting = explain_wait();
-    let bytes = io::copy(&mut from, &mut File::create(&path)?);
-    let bytes =
-        bytes.with_context(|| format!("cannot copy standard input to {}", path.display()))?;
-    Ok(if bytes == 0 { Stdin::Empty } else { Stdin::File(path) })
+    let failed = || format!("cannot copy standard input to {}", std::env::temp_dir().display());
+    let mut copy = tempfile::tempfile().with_context(failed)?;
+    if io::copy(&mut from, &mut copy).with_context(failed)? == 0 {
+        return Ok(Stdin::Empty);
+    }
+    // Children open it too.
+    let path = fs::canonicalize("/proc/self/fd")?.join(copy.as_raw_fd().to_string());
+    named(&path, name, Some(copy))
+}
+
+/// The job's folder shows every input that has a name of the user's.
+fn named(file: &Path, name: &str, copy: Option<File>) -> Result<Stdin> {
+    let folder = crate::run::private_folder()?;
+    let path = folder.path().join(name);
+    std::os::unix::fs::symlink(file, &path)?;
+    Ok(Stdin::File { path, _held: (folder, copy) })
 }
 
 /// Reads a file without moving the offset that other processes share.

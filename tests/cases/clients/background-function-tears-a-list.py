@@ -5,7 +5,6 @@ bash ignores SIGINT only in `command &`, and not in `function &`, `( ... ) &`, `
 foreground, and drains the pipe under the loop. Here it is made certain: the loop goes on once `run` has emptied the pipe, or has ended.
 With CONTROL=1 `run` is started by a bare `&`.
 """
-# Expected to fail.
 from client_rig import CONTROL, PROJECT, shell, write
 from rig import Cluster, verdict
 
@@ -20,8 +19,11 @@ script = """work() { tidewater run echo -- "$1"; echo "done: $?"; }
     # The shell and `run` now race for the next bytes. This lets the shell win.
     run=$(cat /proc/$first/task/$first/children); kill -STOP $run; sleep 0.2; touch reading
     cat >> seen
-    kill -CONT $run; wait; } 2> /dev/null""" % ("tidewater run echo --" if CONTROL else "work")
+    kill -CONT $run; wait; } 2> /dev/null"""
 with Cluster(nodes=2, cpus=1) as cluster:
-    status, out, err = shell(cluster, script)
-seen = (PROJECT / "seen").read_text().split()
-verdict(seen == [*lines, "carol"], f"the script read {len(seen)} of {len(lines) + 1} lines, the last being {seen[-1][:13]!r}, and gave {status}")
+    for way in ["tidewater run echo --"] if CONTROL else ["work", "true && tidewater run echo --", "timeout 100 tidewater run echo --"]:
+        status, out, err = shell(cluster, "rm -f written reading; " + script % way)
+        seen = (PROJECT / "seen").read_text().split()
+        if seen != [*lines, "carol"]:
+            verdict(False, f"with `{way}` the script read {len(seen)} of {len(lines) + 1} lines, the last being {seen[-1][:13]!r}, and gave {status}")
+verdict(True, "the script read every line")

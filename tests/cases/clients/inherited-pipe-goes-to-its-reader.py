@@ -8,6 +8,7 @@ from rig import BIN, Cluster, verdict
 SCRIPTS = {
     "seq 3 | { RUN bash -- -c 'echo head; read a; echo $a'; :; }": "head\n1\n",
     "seq 500000 | { read first; RUN wc -- -l; :; }": "499999\n",
+    "seq 500000 | { read first; sleep 1 < /dev/null & RUN wc -- -l | cat | cat; echo $(timeout 100 RUN wc -- -l); }": "499999\n" * 2,
     "seq 500000 | { read first; RUN echo -- $first; wc -l; }": "1\n499999\n",
     "{ seq 2; sleep 2; echo 3; } | while read s; do RUN echo -- $s; done": "1\n2\n3\n",
     "{ echo 1; sleep 1; } | { RUN bash -- -c 'echo head; read a; echo $a'; :; }": "head\n1\n",
