@@ -201,7 +201,7 @@ impl Args {
                 &attached,
                 job.into(),
                 &self.output_dir,
-fetch::Options { overwrite: self.overwrite, is_staged: self.staged },
+                fetch::Options { overwrite: self.overwrite, is_staged: self.staged },
                 &inputs,
                 &mut Vec::new(),
             )

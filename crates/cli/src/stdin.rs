@@ -11,7 +11,6 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Mode, OFlags};
 use rustix::net::{RecvFlags, recv};
 use rustix::pipe::{SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, tee};
-use tempfile::TempDir;
 use std::fs::{self, File, Metadata};
 use std::io::{self, IsTerminal, Read, Seek, Write};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -21,6 +20,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::{thread, time::Duration};
+use tempfile::TempDir;
 use tidewater_client::Launch;
 use tidewater_model::{STDIN_FILE_NAME, STDIN_PIPE_NAME, STDIN_VARIABLE};
 
@@ -81,11 +81,7 @@ pub fn prepare(chosen: Option<&Path>, detach: bool) -> Result<Stdin> {
     }
 }
 
-fn copy_inherited_stream(
-    own: File,
-    about: &Metadata,
-    detach: bool,
-) -> Result<Stdin> {
+fn copy_inherited_stream(own: File, about: &Metadata, detach: bool) -> Result<Stdin> {
     events(&own, PollFlags::RDHUP, END_TIMEOUT)?;
     let _turn = lock_pipe();
     match events(&own, PollFlags::IN | PollFlags::RDHUP, Timespec::default())? {
@@ -151,8 +147,7 @@ fn is_inherited(about: &Metadata) -> bool {
 /// own parent lacks such a named pipe, and a long here-document is written by its child.
 fn is_redirected_by_dash(about: &Metadata) -> bool {
     let shell = parent_id();
-    if !about.file_type().is_fifo() || !processes::executes(shell, "dash")
-    {
+    if !about.file_type().is_fifo() || !processes::executes(shell, "dash") {
         return false;
     } else if is_named() {
         return parent_of(shell).and_then(|it| reads(it, about)) == Some(false);

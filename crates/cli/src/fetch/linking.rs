@@ -41,7 +41,8 @@ impl Fetch<'_> {
         } else {
             return Ok(None);
         };
-        let link = tempfile::Builder::new().prefix(DRAFT).make_in(folder, |it| symlink(&target, it));
+        let link =
+            tempfile::Builder::new().prefix(DRAFT).make_in(folder, |it| symlink(&target, it));
         self.place(link?.into_temp_path(), folder, name).map(Some)
     }
 
@@ -79,7 +80,8 @@ impl Fetch<'_> {
         let first = folder.join(rest.iter().next()?);
         let path = self.dir.join(&first);
         let loops = rustix::fs::stat(&path).is_err_and(|it| it == rustix::io::Errno::LOOP);
-        let is_absent = fs::symlink_metadata(&path).is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
+        let is_absent =
+            fs::symlink_metadata(&path).is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
         let is_promised = self.names.first_taken_part(first.to_str()?).is_some();
         // What the user makes there later must not be laid open to whoever is sent the link's folder.
         let is_private = rest.iter().any(|it| it.as_encoded_bytes().starts_with(b"."))

@@ -53,7 +53,8 @@ pub fn files(
     let links = Links::new(&files, inputs);
     files.sort_by_key(|it| (it.task, it.thread, it.link.is_some(), it.is_folder));
     let (names, folders, mirrors) = Default::default();
-    let mut fetch = Fetch { client, job, dir, overwrite, is_staged, names, folders, links, mirrors };
+    let mut fetch =
+        Fetch { client, job, dir, overwrite, is_staged, names, folders, links, mirrors };
     let new_levels = dir.ancestors().take_while(|it| !it.exists()).count();
     let (mut renamed, mut failures) = (Vec::new(), 0);
     let (mut unnamed, mut unmade) = (files.iter().map(|file| (file, None)), BTreeMap::new());
@@ -61,7 +62,7 @@ pub fn files(
         // A link takes its name in its turn, but is made once every folder is there.
         if file.link.is_some() && way.is_none() {
             let turn = (fetch.links.order(file), unmade.len());
-unmade.insert(turn, (file, Some(fetch.make_way(file))));
+            unmade.insert(turn, (file, Some(fetch.make_way(file))));
             continue;
         }
         match way.unwrap_or_else(|| fetch.make_way(file)).and_then(|way| fetch.file(file, way)) {
@@ -88,7 +89,9 @@ unmade.insert(turn, (file, Some(fetch.make_way(file))));
     let inner =
         paths.iter().flat_map(|it| it.ancestors().skip(1).take_while(|it| it.starts_with(dir)));
     let outer = dir.ancestors().take(new_levels + 1).filter(|_| !paths.is_empty());
-    for folder in BTreeSet::from_iter(inner.chain(outer).chain(mirrors.iter().map(PathBuf::as_path))) {
+    for folder in
+        BTreeSet::from_iter(inner.chain(outer).chain(mirrors.iter().map(PathBuf::as_path)))
+    {
         sync_folder(folder).with_context(|| folder.display().to_string())?;
     }
     if let Some(example) = renamed.first() {
@@ -150,8 +153,8 @@ impl Fetch<'_> {
         })?;
         self.links.note(file, 1, folder.strip_prefix(self.dir)?);
         if file.link.is_some() && !Path::new(&file.name).ends_with(name) {
-self.links.note_renamed(&Name::of(file));
-}
+            self.links.note_renamed(&Name::of(file));
+        }
         Ok(Way { folder, name: name.clone(), wanted })
     }
 
@@ -229,7 +232,8 @@ self.links.note_renamed(&Name::of(file));
         if self.overwrite && !found.is_dir() && (found.is_symlink() || !is_link) {
             draft.persist(&path)?;
         } else if is_link {
-            let has_same_end = draft.canonicalize().is_ok_and(|it| path.canonicalize().ok() == Some(it));
+            let has_same_end =
+                draft.canonicalize().is_ok_and(|it| path.canonicalize().ok() == Some(it));
             if !has_same_end && path.read_link().ok() != Some(draft.read_link()?) {
                 return self.place(draft, folder, &self.beside(name));
             }
