@@ -7,6 +7,9 @@ use std::collections::BTreeMap;
 use tidewater_model::Behaviour;
 use tidewater_model::image::{Attributes, InputAttributes, OUTSIDE};
 
+/// Added to an input's place under its second name. That gives it another inode, or `cp data/in .` would refuse.
+pub const BY_SECOND_NAME: usize = 1 << 31;
+
 #[derive(Clone)]
 pub enum Given {
     /// By its place among the job's inputs. If its path ends in `/`, it stands for an empty folder.
@@ -42,6 +45,12 @@ impl InputTree {
             for (other, name) in names.iter().map(|(other, name)| (path(other), path(name))) {
                 let mut copies = under_another_name(&first, &name, &other);
                 for (path, copy) in &mut copies {
+                    if let Given::File(nth) = copy
+                        && !is_listed
+                        && behaviour >= Behaviour::V3
+                    {
+                        *nth |= BY_SECOND_NAME;
+                    }
                     // From its other place, it could lead elsewhere.
                     if let Given::Link(target) = copy
                         && leaves_its_input(&path[other.len()..], target)

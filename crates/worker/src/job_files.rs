@@ -6,7 +6,7 @@
 use crate::checksums::Checksums;
 use crate::file_cache::FileCache;
 use crate::image_files::ImageFiles;
-use crate::input_tree::{Given, InputTree};
+use crate::input_tree::{BY_SECOND_NAME, Given, InputTree};
 use crate::mapped_files::Mapped;
 use crate::program::Image;
 use crate::remote_inputs::{self, RemoteFiles};
@@ -244,6 +244,7 @@ impl Inputs {
 
     /// The input's offsets among the remote ones, if it is one.
     pub fn remote(&self, nth: usize) -> Option<(&'static RemoteFiles, Range<u64>)> {
+        let nth = nth & !BY_SECOND_NAME;
         let files = self.remote_files()?;
         Some((files, files.map.offsets(nth.checked_sub(self.contents.len())?)?))
     }
@@ -256,7 +257,7 @@ impl Inputs {
 
     pub fn len(&self, nth: usize) -> u64 {
         self.remote(nth)
-            .map_or_else(|| self.contents[nth].len() as u64, |(_, it)| it.end - it.start)
+            .map_or_else(|| self.contents(nth).len() as u64, |(_, it)| it.end - it.start)
     }
 
     /// Fills `target` from `offset` on. For a remote input, that may hold up this kernel thread.
@@ -264,7 +265,7 @@ impl Inputs {
         match self.remote(nth) {
             Some((files, offsets)) => _ = files.copy(offsets.start + offset, target, None),
             None => {
-                self.copy_or_die(&self.contents[nth][offset as usize..][..target.len()], target)
+                self.copy_or_die(&self.contents(nth)[offset as usize..][..target.len()], target)
             }
         }
     }
@@ -285,6 +286,7 @@ impl Inputs {
 
     /// Where a listing shows the input.
     pub fn path_of(&self, nth: usize) -> Option<&str> {
+        let nth = nth & !BY_SECOND_NAME;
         let mut given =
             self.tree.first.iter().filter(|(_, it)| matches!(it, Given::File(it) if *it == nth));
         given.next().map(|(path, _)| path.as_str()).or_else(|| {
@@ -295,6 +297,7 @@ impl Inputs {
 
     /// `None` if the client sent none.
     pub fn attributes(&self, nth: usize) -> Option<Attributes> {
+        let nth = nth & !BY_SECOND_NAME;
         self.file_attributes.get(&nth).copied().or_else(|| self.image.as_ref()?.attributes(nth))
     }
 
@@ -322,7 +325,7 @@ impl Inputs {
     }
 
     pub fn contents(&self, nth: usize) -> &'static [u8] {
-        self.contents[nth]
+        self.contents[nth & !BY_SECOND_NAME]
     }
 
     /// Copies a part of some [`Self::contents`]. No damaged byte reaches `target`.
@@ -334,6 +337,7 @@ impl Inputs {
 
     /// The whole pages that the input is mapped at.
     pub fn range(&self, nth: usize) -> Range<u64> {
+        let nth = nth & !BY_SECOND_NAME;
         if let Some(((_, offsets), (_, pages))) = self.remote(nth).zip(self.remote_mapping()) {
             let end = pages.start + offsets.end.next_multiple_of(PAGE_BYTES);
             return if end <= pages.end { pages.start + offsets.start..end } else { 0..0 };

@@ -310,7 +310,8 @@ class Search:
         """Whoever lists packages or their entry points finds them all, and so comes upon those that are withheld."""
         if METADATA_READERS & self.levels.keys():
             for path in {path for paths in self.metadata.values() for path in paths} - self.shipped:
-                files = [path, *(path / name for name in ("METADATA", "PKG-INFO", "entry_points.txt"))]
+                modules = "top_level.txt" if read(path / "top_level.txt").strip() else "RECORD"
+                files = [path, *(path / name for name in ("METADATA", "PKG-INFO", "entry_points.txt", modules))]
                 self.shipped.update(file for file in files if os.path.isfile(file) and os.access(file, os.R_OK))
 
     def add_time_zones(self) -> None:

@@ -15,6 +15,10 @@ impl Thread {
     pub(super) fn list_proc_folder(&self, path: &str) -> Option<BTreeSet<String>> {
         let rest = path.strip_prefix("/proc").filter(|_| self.behaves_as(Behaviour::V3))?;
         let (names, numbers): (&[&str], Vec<u64>) = match Vec::from_iter(rest.split('/'))[..] {
+            // It is also where `--input ../proc` lies.
+            [""] if self.program.files.inputs.tree.folder_attributes.contains_key(path) => {
+                return None;
+            }
             [""] => (
                 &OF_THE_MACHINE,
                 self.system.processes.all().map(|it| self.id_of(it.number)).collect(),
