@@ -53,7 +53,7 @@ pub struct Args {
     /// Nodes fetch s3://BUCKET/KEY and file:///SHARED/PATH as they are read, and a folder's URL ends in /
     #[arg(long = "input", value_name = "PATH|URL")]
     inputs: Vec<PathBuf>,
-    // These two keep a command that was not written for Tidewater from going another way than it does
+    // These three keep a command that was not written for Tidewater from going another way than it does
     // natively. They are off because jobs count on base names, and on doing without optional commands.
     // Only the Snakemake profile uses them. See journal/bugs/rules-differ-from-a-local-run.md.
     /// Give inputs only the paths that name them here
@@ -62,6 +62,9 @@ pub struct Args {
     /// Ship each command that the arguments or a shell script name, and fail the job if it executes another of yours
     #[arg(long, hide = true)]
     find_commands: bool,
+    /// Show only the names in this relative folder, and fail the job if it uses one of those files
+    #[arg(long, hide = true)]
+    withhold: Vec<PathBuf>,
     /// Publish the job's files in this folder, s3://BUCKET/PREFIX or file:///SHARED/PATH, once it has succeeded
     #[arg(long, value_name = "URL")]
     output: Option<Url>,
@@ -160,6 +163,7 @@ impl Args {
             inputs: self.inputs,
             no_base_names: self.no_base_names,
             find_commands: self.find_commands,
+            withheld: self.withhold,
             remote_inputs,
             output: self.output,
             s3: None,

@@ -46,7 +46,9 @@ pub struct Launch {
     pub no_base_names: bool,
     /// Ships each command that the arguments or a shell script name, and fails the job if it executes another that this machine has.
     pub find_commands: bool,
-    /// More of them, which nodes fetch as they are read.
+    /// Relative paths of files and folders that the job can only list. It fails if it uses one of those files.
+    pub withheld: Vec<PathBuf>,
+    /// More inputs, which nodes fetch as they are read.
     pub remote_inputs: Vec<Url>,
     /// The folder in which its files are published.
     pub output: Option<Url>,
@@ -82,6 +84,7 @@ impl Launch {
             inputs: Vec::new(),
             no_base_names: false,
             find_commands: false,
+            withheld: Vec::new(),
             remote_inputs: Vec::new(),
             output: None,
             s3: None,

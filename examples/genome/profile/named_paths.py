@@ -5,7 +5,7 @@ import glob
 import os
 import re
 import tempfile
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 THIS_FOLDER = re.compile(r"""(?:\$PWD\b|\$\{PWD\}|\$\(pwd\)|`pwd`)("?)/""")
@@ -20,6 +20,10 @@ AFTER_COMPUTED = re.compile(r"""[)`]"?/""")
 TAR_ELSEWHERE = re.compile(r"\btar\s(?:(?!\s\./?\s)[^;&|\n])*-C\s+(?!\./?\s)")
 # A folder that is named only in a message, as the target of a copy or after a flag for output, is not read.
 UNREAD = re.compile(r"\becho\s[^;&|\n$`<>()]*(?=[;&\n]|$)|(\b(?:cp|mv)\s[^;&|\n<>]*\s)[^\s;&|<>]+(?=\s*(?:[;&\n]|$))|\s--?o(?:ut(?:put)?(?:[-_]?dir)?)?[\s=]+[^\s;&|]+")
+APPENDED = re.compile(r"""(?:>>|\btee\s+(?:-a|--append)\s)\s*["']?([^\s"'`<>|;&()]+)""")
+REPLACED = re.compile(r"""(?<!>)>\s*["']?([^\s"'`<>|;&()]+)""")
+# A folder of up to this size is sent at once, which spares a second start.
+SMALL_FOLDER_BYTES = 4 << 20
 
 
 def words_of(command: str) -> set[str]:
@@ -36,6 +40,27 @@ def named_paths(command: str, inputs: list[str]) -> list[str]:
     patterns += ["*", ".*"] if WALK_OF_THIS_FOLDER.search(TAR_ELSEWHERE.sub("", unquoted)) else []
     paths = words | ({path for pattern in patterns for path in glob.glob(pattern)} - {".git"})
     return [part for path in paths if is_the_workflows(path, inputs) for part in readable_parts(path)]
+
+
+def appended_files(command: str) -> set[str]:
+    """Those in the workflow's folder to which the command only adds."""
+    appended, replaced = ({os.path.normpath(it) for it in pattern.findall(THIS_FOLDER.sub(r"\1", command))} for pattern in (APPENDED, REPLACED))
+    return set(filter(is_inside, appended - replaced))
+
+
+def is_inside(path: str) -> bool:
+    return not os.path.isabs(path) and ".." not in Path(path).parts
+
+
+def bulky_parts(command: str, paths: set[str]) -> set[str]:
+    """Those of `paths` that are a large folder which the command names, or lie in one. It may only write there."""
+    words, bulky = words_of(command), set()
+    for folder in {Path(word) for word in words if is_inside(word) and os.path.isdir(word)} - {Path()}:
+        parts = {path for path in paths if Path(path).is_relative_to(folder) and not (path in words and os.path.isfile(path))}
+        files = dict(files_in(parts))
+        if sum(it.st_size for it in files.values()) > SMALL_FOLDER_BYTES or not all(map(str.isprintable, files)):
+            bulky |= parts
+    return bulky
 
 
 def is_the_workflows(path: str, inputs: list[str]) -> bool:
@@ -63,10 +88,14 @@ def readable_parts(path: str, outer: tuple[Path, ...] = ()) -> list[str]:
     return []
 
 
+def files_in(paths: Iterable[str]) -> Iterator[tuple[str, os.stat_result]]:
+    for path in paths:
+        inner = (os.path.join(folder, name) for folder, _, names in os.walk(path) for name in names)
+        for file in inner if os.path.isdir(path) else [path]:
+            with contextlib.suppress(OSError):
+                yield file, os.stat(file)
+
+
 def versions(paths: Iterable[str]) -> dict[str, int]:
-    """When each file in the folders among these was last changed."""
-    found = {}
-    for file in (os.path.join(folder, name) for path in paths for folder, _, names in os.walk(path) for name in names):
-        with contextlib.suppress(OSError):
-            found[file] = os.stat(file).st_ctime_ns
-    return found
+    """When each file was last changed."""
+    return {file: about.st_ctime_ns for file, about in files_in(paths)}

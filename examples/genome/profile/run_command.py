@@ -15,21 +15,26 @@ import tempfile
 from pathlib import Path
 from typing import IO
 
-from named_paths import named_paths, versions, words_of
+from named_paths import appended_files, bulky_parts, named_paths, versions, words_of
 
 SCRATCH_VARIABLES = ("TMPDIR", "TMP", "TEMPDIR", "TEMP")
 STATUS_OF_TIDEWATER = 125
 MOST_UPLOADS = 5
+# The job says here how long each file was before it added to that. Other rules may add to it too.
+LENGTHS = "tidewater-lengths"
 
 
 def run(rule: str, shell: str, command: str, inputs: list[str], products: list[str]) -> int:
     words = words_of(command)
-    begun = list(filter(os.path.isfile, products))
+    appended = {path for path in appended_files(command) if not any(map(Path(path).is_relative_to, products))}
+    extended = sorted(filter(os.path.isfile, appended))
+    begun = [*filter(os.path.isfile, products), *extended]
     folders = {os.path.dirname(path) or "." for path in [".", *products]} | set(filter(os.path.isdir, products))
     folders |= {os.path.dirname(word) for word in words if word[0] not in "/." and not os.path.lexists(word) and os.path.isdir(os.path.dirname(word))}
     preparation = f"mkdir -p -- {shlex.join(sorted(folders))} || exit; "
     # An edit that changes nothing makes these the job's own, to which it can add.
     preparation += f"sed -i '' -- {shlex.join(begun)} || exit; " if begun else ""
+    preparation += f"stat -c %s -- {shlex.join(extended)} > {LENGTHS} || exit; " if extended else ""
 
     options = [f"--env={name}" for name in os.environ if not name.startswith("TIDEWATER_") and name not in ("PWD", "OLDPWD")]
     options += [f"--env={name}=/tmp" for name in SCRATCH_VARIABLES]
@@ -37,12 +42,14 @@ def run(rule: str, shell: str, command: str, inputs: list[str], products: list[s
     os.makedirs(".snakemake", exist_ok=True)
     fetched = Path(tempfile.mkdtemp(prefix="tidewater-", dir=".snakemake"), "files")
     for _ in range(MOST_UPLOADS):
-        shipped = {*inputs, *named_paths(command, inputs), *filter(os.path.exists, products)}
+        certain = {*inputs, *extended, *filter(os.path.exists, products)}
+        shipped = {*certain, *(path for path in named_paths(command, inputs) if os.path.normpath(path) not in appended)}
         before = versions(shipped)
-        status = run_with_all_it_needs([*(f"--input={path}" for path in sorted(shipped)), *options], shell, preparation + command, fetched)
+        status = run_with_all_it_needs(options, shipped, bulky_parts(command, shipped - certain), shell, preparation + command, fetched)
         # Another rule may have changed a named folder while that was uploaded.
         if status != STATUS_OF_TIDEWATER or fetched.exists() or before == versions(shipped):
             break
+    deliver_additions(fetched, appended, extended)
     kept = deliver_all(fetched.resolve(), products, shipped)
     for place in kept:
         print(f"tidewater: rule {rule} would replace {place}, which is not its output or log; its version is {fetched / place}", file=sys.stderr)
@@ -51,18 +58,26 @@ def run(rule: str, shell: str, command: str, inputs: list[str], products: list[s
     return status or int(bool(kept))
 
 
-def run_with_all_it_needs(options: list[str], shell: str, command: str, fetched: Path) -> int:
-    """Only running it shows that `tar -z` executes gzip. Such a job is stopped there, and nothing of it is kept, so it can start again."""
+def run_with_all_it_needs(options: list[str], shipped: set[str], withheld: set[str], shell: str, command: str, fetched: Path) -> int:
+    """Only running it shows that `tar -z` executes gzip, or that a tool reads the folder that it names.
+
+    Such a job is stopped there, and nothing of it is kept, so it can start again.
+    """
     added: set[str] = set()
     while True:
         with tempfile.TemporaryFile() as printed:
-            words = ["tidewater", "run", *options, *(f"--with={path}" for path in added), f"--output-dir={fetched}", shell, "--", "-c", command]
+            paths = [f"--withhold={path}" if path in withheld else f"--input={path}" for path in sorted(shipped)]
+            words = ["tidewater", "run", *paths, *options, *(f"--with={path}" for path in added), f"--output-dir={fetched}", shell, "--", "-c", command]
             status, needed = attend(words, printed)
-            if status != 127 or needed <= added or any(path.endswith(".py") for path in needed):
+            lacks_input = bool(withheld) and any(path.startswith("/job/") for path in needed)
+            if status != 127 or not lacks_input and (needed <= added or any(path.endswith(".py") for path in needed)):
                 printed.seek(0)
                 shutil.copyfileobj(printed, sys.stdout.buffer)
                 return status
-        added |= needed
+        if lacks_input:
+            withheld = set()
+        else:
+            added |= needed
         shutil.rmtree(fetched, ignore_errors=True)
         print(f"tidewater: starting again with {', '.join(needed)}", file=sys.stderr)
 
@@ -80,9 +95,26 @@ def attend(words: list[str], printed: IO[bytes]) -> tuple[int, set[str]]:
     return job.returncode, needed
 
 
-def is_the_systems(path: str) -> bool:
-    """The job has its own devices, and `run` ships commands."""
-    return path.startswith(("/dev/", "/proc/", "/sys/")) or os.access(path, os.X_OK)
+def deliver_additions(fetched: Path, appended: set[str], extended: list[str]) -> None:
+    """Adds to each local file what the job added to its copy. One that it changed otherwise is left in `fetched`."""
+    def is_plain(name: str) -> bool:
+        return (fetched / name).is_file() and (fetched / name).resolve() == fetched.resolve() / name
+
+    lengths = dict.fromkeys(appended - set(extended), 0)
+    if is_plain(LENGTHS):
+        lengths.update(zip(extended, map(int, (fetched / LENGTHS).read_text().split())))
+        (fetched / LENGTHS).unlink()
+    for name in filter(is_plain, lengths):
+        if os.path.isfile(name):
+            with open(fetched / name, "rb") as jobs, open(name, "rb") as local:
+                if jobs.read(lengths[name]) != local.read(lengths[name]):
+                    continue
+        Path(name).parent.mkdir(parents=True, exist_ok=True)
+        descriptor = os.open(name, os.O_WRONLY | os.O_APPEND | os.O_CREAT, (fetched / name).stat().st_mode)
+        with open(fetched / name, "rb") as jobs, open(descriptor, "ab") as end:
+            jobs.seek(lengths[name])
+            shutil.copyfileobj(jobs, end, 16 << 20)
+        (fetched / name).unlink()
 
 
 def deliver_all(fetched: Path, products: list[str], shipped: set[str]) -> list[Path]:

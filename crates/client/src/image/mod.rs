@@ -56,6 +56,7 @@ pub fn gather(launch: &Launch) -> Result<(PathBuf, Option<Image>), Error> {
         && launch.with.is_empty()
         && launch.images.is_empty()
         && data.is_empty()
+        && launch.withheld.is_empty()
         && !launch.find_commands;
     // The cluster says what is wrong with a file that is no program.
     if is_alone
@@ -111,6 +112,9 @@ pub fn gather(launch: &Launch) -> Result<(PathBuf, Option<Image>), Error> {
     } = builder;
     for link in contents("/".as_ref()).filter(|it| it.is_symlink()) {
         tree.connect(&link);
+    }
+    for path in &launch.withheld {
+        tree.withhold_input(path, &join(JOB_FOLDER, path));
     }
     library_path.retain(|folder| tree.connect(folder));
     extend_list(&mut env, LIBRARY_PATH, &library_path)?;

@@ -1,7 +1,7 @@
 //! Lists files of this machine in a manifest, with every folder and link on the way to each.
 
 use super::{Files, executable::Executable};
-use crate::Error;
+use crate::{Error, JOB_FOLDER};
 use std::fs;
 use std::path::{Component, Path, PathBuf};
 use tidewater_model::image::{Attributes, CODE, DATA, Entry, Manifest};
@@ -71,6 +71,23 @@ impl Tree {
             .entry(name.into())
             .or_insert(Entry::Withheld);
         Ok(())
+    }
+
+    /// Lists the names in `path` at `place`, if that is in the job's folder. Every file is withheld.
+    pub fn withhold_input(&mut self, path: &Path, place: &Path) {
+        let mut entry = if path.is_dir() { Entry::Folder } else { Entry::Withheld };
+        for place in place
+            .ancestors()
+            .take_while(|it| it.parent().is_some_and(|it| it.starts_with(JOB_FOLDER)))
+        {
+            let spelling = place.to_string_lossy();
+            let (folder, name) = spelling.rsplit_once('/').expect("it is absolute");
+            self.manifest.folders.entry(folder.into()).or_default().insert(name.into(), entry);
+            entry = Entry::Folder;
+        }
+        for inner in fs::read_dir(path).into_iter().flatten().flatten() {
+            self.withhold_input(&inner.path(), &place.join(inner.file_name()));
+        }
     }
 
     /// Lists the links on the way to `path` if what it leads to is listed, and says whether that is so.

@@ -569,6 +569,10 @@ impl Thread {
         };
         self.check_folders(&start, path)?;
         let path = self.real_path(&start, path, follows_last)?;
+        // Even the size of a user's own file may decide an answer.
+        if self.state.process.tree.is_withheld_input(&path, &self.program.files.inputs) {
+            return Err(withheld(&path));
+        }
         if path.split('/').any(|part| part.len() > LONGEST_PART_BYTES) {
             return fail(libc::ENAMETOOLONG);
         }

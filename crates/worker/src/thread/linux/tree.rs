@@ -246,6 +246,13 @@ impl Tree {
         2 + nodes.filter(|it| matches!(it, Some(Node::Folder(_)))).count() as u32
     }
 
+    pub fn is_withheld_input(&self, path: &str, inputs: &Inputs) -> bool {
+        let entry = || inputs.image.as_ref()?.manifest.entry(path);
+        path.starts_with(JOB_FOLDER)
+            && entry() == Some(&Entry::Withheld)
+            && self.find(path, inputs) == Some(Node::Withheld)
+    }
+
     /// Such a name is not listed. If it is a file's, it is free for whatever the thread makes.
     pub fn is_only_a_second_name(&self, path: &str, inputs: &Inputs) -> bool {
         inputs.tree.is_only_a_second_name(path)
