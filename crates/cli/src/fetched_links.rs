@@ -44,13 +44,24 @@ pub struct Links<'a> {
     /// Folders in which, at any depth, something has got another name.
     altered: BTreeSet<Name>,
     inputs: &'a InputPaths,
+    /// What each input folder in which the job wrote held before this fetch, which may add to it.
+    listings: BTreeMap<PathBuf, Vec<OsString>>,
 }
 
 impl<'a> Links<'a> {
     pub fn new(files: &[OutputFile], inputs: &'a InputPaths) -> Self {
         let said = files.iter().filter_map(|it| Some((Name::of(it), it.link.as_ref()?.into())));
-        let (places, first_places, altered) = Default::default();
-        Self { said: said.collect(), places, first_places, altered, inputs }
+        let (places, first_places, altered, listings) = Default::default();
+        let mut this =
+            Self { said: said.collect(), places, first_places, altered, inputs, listings };
+        for file in files.iter().filter(|_| !this.said.is_empty()) {
+            for folder in Name::of(file).path.ancestors().skip(1) {
+                if let Some(input) = this.input_at(folder) {
+                    this.listings.entry(input).or_insert_with_key(|it| names_in(it));
+                }
+            }
+        }
+        this
     }
 
     /// Sorts a link after the link that it names, and one to a folder after those to what is in it.
@@ -140,9 +151,11 @@ impl<'a> Links<'a> {
         });
         let given = self.inputs_below(folder).filter(|_| folder.path.starts_with(JOB_FOLDER));
         let paths = results.chain(given.map(|(rest, _)| rest));
-        let listed = self.input(folder).into_iter().flat_map(fs::read_dir).flatten().flatten();
+        let listed = self
+            .input(folder)
+            .map(|it| self.listings.get(&it).cloned().unwrap_or_else(|| names_in(&it)));
         let names = paths.filter_map(|it| it.iter().next().map(OsString::from));
-        names.chain(listed.map(|it| it.file_name())).flat_map(OsString::into_string).collect()
+        names.chain(listed.into_iter().flatten()).flat_map(OsString::into_string).collect()
     }
 
     fn inputs_below(&self, folder: &Name) -> impl Iterator<Item = (&Path, &PathBuf)> {
@@ -175,4 +188,8 @@ impl<'a> Links<'a> {
             Some(self.inputs.get(it)?.iter().chain(path.strip_prefix(it).ok()?).collect())
         })
     }
+}
+
+fn names_in(folder: &Path) -> Vec<OsString> {
+    fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.file_name()).collect()
 }

@@ -64,7 +64,7 @@ pub fn prepare(chosen: Option<&Path>, detach: bool) -> Result<Stdin> {
         Some(path) if path.is_file() => named(&std::path::absolute(path)?, STDIN_FILE_NAME, None),
         Some(path) => {
             let file = File::open(path).map_err(anyhow::Error::from);
-            let copied = file.and_then(|file| copy(file));
+            let copied = file.and_then(copy);
             copied.with_context(|| format!("--stdin {} is not a file", path.display()))
         }
         None if own.is_terminal() || is_null(&about) || about.is_dir() => Ok(Stdin::Empty),

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """With no cluster configured, a job with `--output` leaves a link. If that is not published, `fetch` must get it, as the notice says."""
+import json
 import os
 import subprocess
 
@@ -17,7 +18,7 @@ os.environ["TIDEWATER_CONFIG"] = str(kept / "admin.toml")
 with subprocess.Popen([BIN, "dev", "--nodes", "1", "--dir", kept], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as dev:
     try:
         until(lambda: native(BIN, "jobs")[0] == 0, 90)
-        native(BIN, "fetch", 1)
+        native(BIN, "fetch", json.loads(native(BIN, "jobs", "--json")[1])[0]["id"])
     finally:
         dev.terminate()
 verdict(text_of(PROJECT / "best") == "7\n", f"the fetched link gives {text_of(PROJECT / 'best')!r}")
