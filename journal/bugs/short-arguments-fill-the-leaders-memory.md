@@ -6,7 +6,7 @@
 
 **Cause.** An argument was charged its length in a record, and not its size in memory.
 
-**Fix.** Each argument, variable and input is charged 56 bytes more. An array's running tasks still each hold a copy that is not charged, and jobs that are on record already are loaded as they are.
+**Fix.** Each argument, variable and input is charged 56 bytes more. An array's tasks were [another bug](tasks-arguments-fill-the-leaders-memory.md). Jobs that are on record already are loaded as they are.
 
 **Test.** `tests/cases/tenants/short-arguments-fill-the-leaders-memory.py`.
 

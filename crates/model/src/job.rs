@@ -2,6 +2,7 @@
 
 use crate::{Behaviour, CpuNeed, Digest, JobId, JobRef, Task, TenantId};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// The variable of a job that names the input which is rank 0's standard input. If it names none,
@@ -21,9 +22,10 @@ pub struct JobSpec {
     /// The program's file name, and its `argv[0]`.
     pub name: String,
     pub program: Digest,
-    pub args: Vec<String>,
-    pub env: Vec<(String, String)>,
-    pub inputs: Vec<Input>,
+    /// An array's tasks all share this list and the next two.
+    pub args: Arc<[String]>,
+    pub env: Arc<[(String, String)]>,
+    pub inputs: Arc<[Input]>,
     pub ranks: u64,
     /// Caps each thread and reserves nothing.
     pub memory_cap_bytes: Option<u64>,

@@ -271,9 +271,9 @@ fn specify(submit: Submit, program: Footprint, input_sizes: &[u64]) -> Result<Jo
     Ok(JobSpec {
         name,
         program,
-        args,
-        env,
-        inputs,
+        args: args.into(),
+        env: env.into(),
+        inputs: inputs.into(),
         ranks,
         memory_cap_bytes,
         checkpoint_every,

@@ -1,6 +1,7 @@
 //! A job as it was submitted, and the form in which the catalog holds that.
 
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::{
     Amount, Array, Behaviour, CpuNeed, Digest, Input, Job, JobId, JobSpec, Recovery, Task, TenantId,
@@ -58,9 +59,9 @@ struct StoredSubmission {
     tenant: TenantId,
     name: String,
     program: Digest,
-    args: Vec<String>,
-    env: Vec<(String, String)>,
-    inputs: Vec<Input>,
+    args: Arc<[String]>,
+    env: Arc<[(String, String)]>,
+    inputs: Arc<[Input]>,
     ranks: u64,
     memory_cap_bytes: Option<u64>,
     checkpoint_every: Option<Duration>,

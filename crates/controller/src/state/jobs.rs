@@ -251,7 +251,8 @@ impl State {
         let job = self.jobs.get_mut(&id).expect("the job is on record");
         if job.description_bytes > 0 {
             let spec = &mut job.submission.job.spec;
-            (spec.args, spec.env, spec.inputs) = (shown_args(&spec.args), Vec::new(), Vec::new());
+            (spec.args, spec.env, spec.inputs) =
+                (shown_args(&spec.args).into(), [].into(), [].into());
             job.description_bytes = spec.description_bytes();
             self.writes.put(Key::Submission(id), &job.submission);
         }

@@ -50,7 +50,8 @@ impl Process {
     ) -> io::Result<(Self, OwnedFd, Sender, Receiver)> {
         let (mut job, mut inputs) = (setup.job.clone(), setup.inputs.to_vec());
         if let Some(remote) = setup.remote {
-            job.spec.inputs.push(RemoteFiles::as_input(&remote.inputs, &job.spec.inputs));
+            let last = RemoteFiles::as_input(&remote.inputs, &job.spec.inputs);
+            job.spec.inputs = job.spec.inputs.iter().cloned().chain([last]).collect();
             inputs.push(JobFile::default());
         }
         let setup = Setup { job: &job, ..setup };

@@ -9,7 +9,7 @@ use crate::cpu::vdso;
 use crate::program::{FIRST_STACK_BYTES, Image};
 use crate::space::Space;
 use std::iter;
-use tidewater_model::{Behaviour, Job, PAGE_BYTES, ThreadId};
+use tidewater_model::{Behaviour, INDEX_VARIABLE, Job, PAGE_BYTES, ThreadId};
 
 const RANDOM_BYTES: usize = 16;
 /// There is one more after `execve`, and one for a vDSO.
@@ -42,10 +42,12 @@ impl Start {
         let theirs = spec
             .env
             .iter()
-            .filter(|(name, _)| !matches!(&name[..], "TIDEWATER_RANK" | "TIDEWATER_SIZE"));
-        let env = ours.chain(theirs.map(|(name, value)| format!("{name}={value}")));
+            .filter(|(name, _)| !matches!(&name[..], "TIDEWATER_RANK" | "TIDEWATER_SIZE"))
+            .filter(|(name, _)| job.task.is_none() || name != INDEX_VARIABLE);
+        let index = job.task.map(|task| format!("{INDEX_VARIABLE}={}", task.index));
+        let env = ours.chain(theirs.map(|(name, value)| format!("{name}={value}"))).chain(index);
         Self {
-            args: iter::once(&spec.name).chain(&spec.args).cloned().map(Vec::from).collect(),
+            args: iter::once(&spec.name).chain(&*spec.args).cloned().map(Vec::from).collect(),
             env: env.map(Vec::from).collect(),
             path: None,
             has_vdso: job.behaviour >= Behaviour::V2,

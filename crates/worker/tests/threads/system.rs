@@ -17,7 +17,7 @@ async fn files_behave_as_on_linux_and_move_with_their_thread() {
 
     let mut plan = Plan { inputs: vec![input], ..Plan::new(c("edges"), &args) };
     let (name, bytes) = ("data/numbers".into(), numbers.len() as u64);
-    plan.job.spec.inputs = vec![Input { name, digest: Digest([0; 32]), bytes, is_pack: false }];
+    plan.job.spec.inputs = [Input { name, digest: Digest([0; 32]), bytes, is_pack: false }].into();
     let mut rig = plan.start();
     rig.shuffle().await;
     let left = ["log", "out/result"]
@@ -40,7 +40,7 @@ async fn a_mapped_file_never_silently_reads_as_anything_else() {
 #[tokio::test]
 async fn a_thread_sees_its_jobs_environment_and_none_of_its_nodes() {
     let mut plan = Plan::new(c("behave"), &["greet", "TIDE", "PATH"]).ranks(3);
-    plan.job.spec.env = vec![("TIDE".into(), "high".repeat(50_000))];
+    plan.job.spec.env = [("TIDE".into(), "high".repeat(50_000))].into();
     let expected = format!("rank 0 of 3 [TIDE]={} [PATH]=unset\n", "high".repeat(50_000));
     assert_eq!(plan.start().succeed().await, expected);
 }
@@ -48,7 +48,7 @@ async fn a_thread_sees_its_jobs_environment_and_none_of_its_nodes() {
 #[tokio::test]
 async fn a_backtrace_has_names() {
     let mut plan = Plan::new(rust("panics"), &[]);
-    plan.job.spec.env = vec![("RUST_BACKTRACE".into(), "1".into())];
+    plan.job.spec.env = [("RUST_BACKTRACE".into(), "1".into())].into();
     let complaints = plan.start().finish().await.first().complaints();
     assert!(complaints.contains("panics::main"), "{complaints}");
 }

@@ -52,9 +52,9 @@ impl Thief {
         let spec = JobSpec {
             name: String::new(),
             program: Digest([0; 32]),
-            args: Vec::new(),
-            env: Vec::new(),
-            inputs: Vec::new(),
+            args: [].into(),
+            env: [].into(),
+            inputs: [].into(),
             ranks: 2,
             memory_cap_bytes: None,
             checkpoint_every: None,

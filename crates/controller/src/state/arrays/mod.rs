@@ -13,7 +13,7 @@ use super::{JobState, State};
 use crate::clock;
 use crate::records::{Key, Submission, TaskEnd, Terms};
 use std::mem::take;
-use tidewater_model::{Amount, INDEX_VARIABLE, Job, JobId, JobRef, Task};
+use tidewater_model::{Amount, Job, JobId, JobRef, Task};
 use tidewater_protocol::directory::Outcome;
 use tidewater_protocol::ending::Event;
 use tidewater_protocol::wire::control::Want;
@@ -192,10 +192,7 @@ impl State {
 
 fn task_job(array: &Job, index: u32, id: JobId) -> Job {
     let (task, seed) = (Some(Task { array: array.id, index }), task_seed(&array.seed, index));
-    let mut job = Job { id, task, seed, ..array.clone() };
-    job.spec.env.retain(|(name, _)| name != INDEX_VARIABLE);
-    job.spec.env.push((INDEX_VARIABLE.into(), index.to_string()));
-    job
+    Job { id, task, seed, ..array.clone() }
 }
 
 fn task_seed(seed: &[u8; 32], index: u32) -> [u8; 32] {
