@@ -6,6 +6,7 @@
 //! - A job that would itself pass the quota never waits so.
 //! - Jobs do not wait for one another. Of those that would, the one that holds most *gives way*: it goes to disk,
 //!   where it holds no quota. It is refused only if none of them can.
+//! - Jobs that stand still do not keep, for long, quota with which another could go on. They give way too.
 //! - What a job held when it lost threads goes to no other job until it has had that again, or has had
 //!   the time to.
 
@@ -13,12 +14,18 @@ use super::Ledger;
 use super::requests::{ASKED_WITHIN, Asker};
 use crate::reservation::Class;
 use crate::wire::control::Want;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::{Amount, JobId, SessionId, TenantId};
+
+/// A shorter wait is not worth a trip to the disk, unless it is a deadlock.
+const STILL_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct QuotaWait {
     need: Amount,
+    since: Duration,
     pub asked: Duration,
     must_give_way: bool,
 }
@@ -77,17 +84,48 @@ impl Ledger {
         let need = need.at_most(account.quota - self.pinned(job));
         let want =
             Want { tenant, job, need, extra: Amount::ZERO, first_asked: 0, is_essential: true };
-        if self.quota_waits.range(jobs_of(tenant)).any(|(it, _)| it.1 != job)
+        let soon_left = self.left(tenant) + self.releasable(Some(tenant));
+        // A job that is in memory goes first, if it can.
+        if self.waiting_for_quota_beside(job).iter().any(|it| it.1.fits_in(soon_left))
             || self.doubt(account, &want).is_some()
             || self.lack_of_workers(tenant, Asker::Submission(job), need.threads).is_some()
         {
             return false;
         }
         let left = self.left(tenant);
-        if !need.fits_in(left) && need.fits_in(left + self.releasable(Some(tenant))) {
+        if !need.fits_in(left) && need.fits_in(soon_left) {
             self.recall(tenant);
         }
         need.fits_in(left)
+    }
+
+    /// The jobs that stand still, and should give way so that the first possible of these `needs` is met.
+    pub fn jobs_in_the_way(
+        &self,
+        tenant: TenantId,
+        needs: &[(JobId, Amount)],
+        now: Duration,
+    ) -> Vec<(JobId, Amount)> {
+        let mut left = self.left(tenant) + self.releasable(Some(tenant));
+        if needs.iter().any(|it| it.1.fits_in(left)) {
+            return Vec::new();
+        }
+        let still = (self.quota_waits.range(jobs_of(tenant)))
+            .filter(|(key, it)| self.jobs[&key.1].may_give_way && now >= it.since + STILL_AFTER);
+        let still = BTreeMap::from_iter(still.map(|(key, wait)| (key.1, wait.need)));
+        let most = still.keys().fold(left, |sum, &job| sum + self.pinned(job));
+        let own = |job| if still.contains_key(&job) { self.pinned(job) } else { Amount::ZERO };
+        let Some(&(first, need)) = needs.iter().find(|it| it.1.fits_in(most - own(it.0))) else {
+            return Vec::new();
+        };
+        let mut others = Vec::from_iter(still.into_iter().filter(|it| it.0 != first));
+        others.sort_by_cached_key(|it| Reverse(self.pinned(it.0).bytes));
+        others.retain(|it| {
+            let is_needed = !need.fits_in(left);
+            left += self.pinned(it.0);
+            is_needed
+        });
+        others
     }
 
     /// What the job's patient request waits for, if one does.
@@ -143,7 +181,8 @@ impl Ledger {
         {
             return false;
         }
-        let wait = QuotaWait { need: want.need, asked: now, must_give_way: false };
+        let since = self.quota_waits.get(&(want.tenant, want.job)).map_or(now, |it| it.since);
+        let wait = QuotaWait { need: want.need, since, asked: now, must_give_way: false };
         self.quota_waits.insert((want.tenant, want.job), wait);
 
         let stuck = self.deadlocked(want.tenant, now).into_iter();

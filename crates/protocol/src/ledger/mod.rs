@@ -32,7 +32,7 @@ pub use workers::WORKER_BYTES;
 use crate::reservation::{Class, Reservation};
 use crate::wire::control::{Grant, Want};
 use recall::Recalls;
-use requests::{Asker, Pending, Wait};
+use requests::{Asker, Pending, Request, Wait};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use table::{Scope, Table};
@@ -242,7 +242,7 @@ impl Ledger {
         self.recalls.reported(session, |scope| freeing.contains(&scope));
         self.recalls.start(&self.table);
 
-        let asker = |want: &Want| Asker::Node(session, want.first_asked);
+        let asker = |want: &Want| Asker::Node(session, Request::of(want));
         let mut grants = Vec::with_capacity(wants.len());
         for want in wants {
             let grant = self.answer(asker(want), want, want.need.bytes, now);
@@ -253,11 +253,11 @@ impl Ledger {
         }
         self.note_regained(session);
         for (want, grant) in wants.iter().zip(&grants) {
-            let key = |first_asked| (want.tenant, Asker::Node(session, first_asked));
+            let key = |request| (want.tenant, Asker::Node(session, request));
             let answered = match grant {
                 // What was granted goes to the node's purse, and may meet its other wants unasked.
-                Grant::Granted(_) => key(0)..=key(u64::MAX),
-                Grant::Refused(_) => key(want.first_asked)..=key(want.first_asked),
+                Grant::Granted(_) => key(Request::FIRST)..=key(Request::LAST),
+                Grant::Refused(_) => key(Request::of(want))..=key(Request::of(want)),
                 Grant::Later(_) => continue,
             };
             self.pending.extract_if(answered, |_, _| true).for_each(drop);

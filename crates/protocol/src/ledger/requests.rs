@@ -22,9 +22,25 @@ pub(super) const ASKED_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Asker {
-    /// With [`Want::first_asked`].
-    Node(SessionId, u64),
+    Node(SessionId, Request),
     Submission(JobId),
+}
+
+/// Tells a node's requests apart, so that one which waits does not put off another's refusal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Request {
+    first_asked: u64,
+    job: JobId,
+    is_essential: bool,
+}
+
+impl Request {
+    pub const FIRST: Self = Self { first_asked: 0, job: JobId(0), is_essential: false };
+    pub const LAST: Self = Self { first_asked: u64::MAX, job: JobId(u64::MAX), is_essential: true };
+
+    pub fn of(&Want { first_asked, job, is_essential, .. }: &Want) -> Self {
+        Self { first_asked, job, is_essential }
+    }
 }
 
 /// A request that may have to be refused.
@@ -340,7 +356,8 @@ impl Ledger {
 
     /// As much of `extra` as leaves plenty for every other node, unless the tenant is short.
     fn lease_ahead(&self, account: &Account, want: &Want, left: Amount) -> Amount {
-        let mut pending = self.pending.range((want.tenant, Asker::Node(SessionId(0), 0))..);
+        let mut pending =
+            self.pending.range((want.tenant, Asker::Node(SessionId(0), Request::FIRST))..);
         let is_short = pending.next().is_some_and(|((tenant, _), _)| *tenant == want.tenant);
         if is_short || account.restoring > 0 || account.has_too_many_remains() {
             return Amount::ZERO;

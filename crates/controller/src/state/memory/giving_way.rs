@@ -6,6 +6,7 @@
 //! Invariant: a job is counted again before any of its threads is resumed to run.
 
 use crate::state::State;
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::{Amount, JobId};
 
@@ -17,6 +18,28 @@ impl State {
         for (job, need) in self.ledger.take_deadlocked() {
             self.give_way(job, need);
         }
+    }
+
+    /// A wait for a running job is no deadlock, but that job may last for days.
+    pub(super) fn give_way_to_jobs_that_could_go_on(&mut self) {
+        let mut waiting = BTreeMap::<_, Vec<_>>::new();
+        for (job, _) in self.directory.jobs() {
+            if let Some(need) = self.need_to_come_back(job).or(self.ledger.awaited_quota(job)) {
+                waiting.entry(self.jobs[&job].submission.job.tenant).or_default().push((job, need));
+            }
+        }
+        for (tenant, mut needs) in waiting {
+            if !needs.iter().any(|it| self.is_on_its_way_to_disk(it.0)) {
+                needs.sort_by_key(|it| self.jobs[&it.0].history.start.map(|it| it.serial));
+                for (job, need) in self.ledger.jobs_in_the_way(tenant, &needs, self.now) {
+                    self.give_way(job, need);
+                }
+            }
+        }
+    }
+
+    fn is_on_its_way_to_disk(&self, job: JobId) -> bool {
+        self.jobs[&job].history.giving_way.is_some() && self.ledger.held_by(job).threads > 0
     }
 
     /// A job that waits for quota may hold the room that the holder of that quota waits for.

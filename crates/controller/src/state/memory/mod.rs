@@ -110,6 +110,7 @@ impl State {
             self.bring_jobs_back();
             self.excuse_unsaved_jobs();
             self.give_way_to_jobs_without_room();
+            self.give_way_to_jobs_that_could_go_on();
             self.review_orders();
         }
         self.end_quota_deadlocks();
