@@ -94,6 +94,7 @@ impl Transit {
 pub struct Majority {
     last_count: Option<Duration>,
     agreed: Option<Duration>,
+    last_agreed: Option<Duration>,
 }
 
 impl Majority {
@@ -108,6 +109,12 @@ impl Majority {
         });
         let last = std::mem::replace(&mut self.last_count, median);
         self.agreed = median.filter(|now| last.is_some_and(|it| it.abs_diff(*now) <= TOLERANCE));
+        self.last_agreed = self.agreed.or(self.last_agreed);
+    }
+
+    /// The Unix time at `steady`, counted on from when the machines last agreed.
+    pub fn best_unix_at(&self, steady: Duration) -> Option<Duration> {
+        Some(self.last_agreed? + steady)
     }
 
     /// The Unix time at `steady` on the leader's clock, unless the machines do not agree.

@@ -54,7 +54,8 @@ pub async fn check(
     };
     let client = StoreClient::new(&caller.leader, &stores, None, &carries_on);
     // Nobody has been told of the job by then, even if the store's clock is a little off.
-    let halfway = (crate::clock::unix_s() + TIMEOUT.as_secs_f64() / 2.0) as i64;
+    let now_s = caller.leader.decide_at_once(|state| state.agreed_unix_s());
+    let halfway = (now_s + TIMEOUT.as_secs_f64() / 2.0) as i64;
     let list = async {
         if waits_for_others {
             return Ok(None);

@@ -162,12 +162,13 @@ impl State {
     }
 
     fn save_account(&mut self, id: JobId) {
+        let now = self.agreed_unix_s() as u64;
         let job = self.jobs.get_mut(&id).expect("the job is on record");
         job.unsaved.saved_at = Some(self.uptime);
         self.writes.put(Key::Account(id), &job.account);
         let tenant = job.submission.job.tenant;
         let timeline = self.accounts.usage.entry(tenant).or_default();
-        for (at, total) in timeline.add(clock::unix_s() as u64, take(&mut job.unsaved.usage)) {
+        for (at, total) in timeline.add(now, take(&mut job.unsaved.usage)) {
             match total {
                 Some(total) => self.writes.put(Key::Usage(tenant, at), &total),
                 None => self.writes.delete(Key::Usage(tenant, at)),
@@ -196,7 +197,7 @@ impl State {
         since: Option<Duration>,
         count: fn(Usage) -> Usage,
     ) -> Vec<UsageInfo> {
-        let from = since.map_or(0, |since| (clock::unix_s() - since.as_secs_f64()) as u64);
+        let from = since.map_or(0, |since| (self.agreed_unix_s() - since.as_secs_f64()) as u64);
         let saved = |id| self.accounts.usage.get(&id).map(|it| it.since(from)).unwrap_or_default();
         let visible = self.tenants.keys().filter(|&&id| scope.covers(id));
         let mut all = BTreeMap::from_iter(visible.map(|&id| (id, saved(id))));

@@ -1,5 +1,5 @@
-//! Whether a node that has just started may run threads by its own wall clock, before the machines
-//! have agreed on a time.
+//! The time of day by which the leader decides, and whether a node that has just started may run threads
+//! by its own wall clock, before the machines have agreed on a time.
 
 use super::State;
 use std::collections::BTreeSet;
@@ -11,6 +11,12 @@ use tidewater_protocol::time::agree;
 const COUNTED_WITHIN: Duration = Duration::from_secs(5);
 
 impl State {
+    /// Seconds since the Unix epoch. This machine's own clock counts only until the nodes' have agreed.
+    pub fn agreed_unix_s(&self) -> f64 {
+        let agreed = self.wall_clocks.best_unix_at(self.now);
+        agreed.map_or_else(crate::clock::unix_s, |it| it.as_secs_f64())
+    }
+
     /// `origin` is what the node's heartbeat implies.
     pub(super) fn is_clock_in_doubt(&self, id: NodeId, origin: Duration) -> bool {
         let node = &self.nodes[&id];
