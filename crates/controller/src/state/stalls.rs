@@ -1,7 +1,8 @@
 //! Finds jobs whose threads all wait for one another while some mail is held up.
 //!
 //! Their nodes are told, and let blocked senders get further ahead. If the tenant's quota has no room
-//! for that, and no other job of the tenant will ever give any back, the job gives way or fails.
+//! for that, and no other job of the tenant will ever give any back, the job gives way or fails. It also
+//! gives way to another that is stuck.
 //!
 //! A job is *forsaken* if its threads all wait for mail from anyone, and none is on its way. It says so, and
 //! fails if only one thread is left, for which no sender can ever come.
@@ -129,17 +130,29 @@ impl State {
                     && !hopeless.contains_key(other)
                     && self.ledger.awaited_quota(*other).is_none()
             };
-            (is_past && !self.jobs.iter().any(may_end)).then_some((job, submission, quota_bytes))
+            let is_stuck_too = |(other, _): (JobId, _)| {
+                other != job
+                    && self.tenant_of_job(other) == Some(tenant)
+                    && (hopeless.contains_key(&other)
+                        || self.need_to_come_back(other).is_some()
+                        || self.ledger.awaited_quota(other).is_some())
+            };
+            let has_no_hope = is_past && !self.jobs.iter().any(may_end);
+            let is_in_the_way = is_past
+                && self.jobs[&job].history.start.is_some()
+                && self.may_give_way(job)
+                && self.directory.jobs().any(is_stuck_too);
+            (has_no_hope || is_in_the_way).then_some((job, submission, quota_bytes, has_no_hope))
         });
         let newest = past_quota.max_by(|a, b| a.1.submitted_at.total_cmp(&b.1.submitted_at));
-        let Some((job, submission, quota_bytes)) = newest else { return };
+        let Some((job, submission, quota_bytes, has_no_hope)) = newest else { return };
         let (name, quota) = (&submission.tenant_name, Size(quota_bytes));
         let reason = format!(
             "its threads all wait for one another, and the mail that they have yet to receive has \
              filled tenant {name}'s quota of {quota}; have them receive before they send more, or \
              raise it with `tidewater tenant set {name} --max-memory SIZE`"
         );
-        if !self.gives_way_for_mail(job) {
+        if !self.gives_way_for_mail(job) && has_no_hope {
             self.directory.stop_job(job, Outcome::Broken(reason));
         }
     }

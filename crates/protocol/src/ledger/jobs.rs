@@ -46,7 +46,11 @@ impl Loss {
 impl Ledger {
     /// What a job holds that no recall or checkpoint would release.
     pub fn held_by(&self, job: JobId) -> Amount {
-        self.pinned(job) + self.table.job_usage(job)[Class::MailRoom]
+        self.pinned(job) + self.mail_room_of(job)
+    }
+
+    pub fn mail_room_of(&self, job: JobId) -> Amount {
+        self.table.job_usage(job)[Class::MailRoom]
     }
 
     /// The job's requests are patient for as long as they take it to no more than so much. With no

@@ -8,11 +8,13 @@
 //! same way, for the length of a [`Hold`], unless they are heavier, or it would not fit even without their jobs. A
 //! tenant's first running job that waits for memory is overtaken by no more than it would leave over either.
 
+mod claims;
 mod fit;
 mod hold;
 #[cfg(test)]
 mod tests;
 
+pub use claims::Claim;
 pub use fit::Sizes;
 pub use hold::Hold;
 

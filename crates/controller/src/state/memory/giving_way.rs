@@ -12,6 +12,7 @@ use tidewater_model::{Amount, JobId};
 
 /// Time enough for moves and suspensions to make room, if they can.
 const STARVED_AFTER: Duration = Duration::from_secs(10);
+const LEAST_MAIL_BYTES: u64 = 1 << 20;
 
 impl State {
     pub(super) fn end_quota_deadlocks(&mut self) {
@@ -63,7 +64,7 @@ impl State {
     }
 
     /// The job stands still for want of quota for its mail. Says whether it gives way to others that hold some.
-    /// Nobody knows how much they will need, so it waits for all that they have.
+    /// Nobody knows how much it will need, so it waits until it could double its mail.
     pub(in crate::state) fn gives_way_for_mail(&mut self, job: JobId) -> bool {
         let tenant = self.jobs[&job].submission.job.tenant;
         let others = self
@@ -74,7 +75,9 @@ impl State {
         let gives_way =
             their_bytes > 0 && self.jobs[&job].history.start.is_some() && self.may_give_way(job);
         if gives_way {
-            self.give_way(job, Amount::bytes(their_bytes));
+            let free = self.ledger.left(tenant) + self.ledger.releasable(Some(tenant));
+            let more_bytes = self.ledger.mail_room_of(job).bytes.max(LEAST_MAIL_BYTES);
+            self.give_way(job, Amount::bytes(their_bytes.min(free.bytes + more_bytes)));
         }
         gives_way
     }

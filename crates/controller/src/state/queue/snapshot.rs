@@ -2,11 +2,11 @@
 
 use crate::state::job_views::Load;
 use crate::state::{JobState, Node, State};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewater_model::{Amount, JobId, TenantId};
 use tidewater_protocol::directory::Tally;
-use tidewater_scheduler::queue::{Short, Sizes, Snapshot, Tenant, Wait, Waiter};
+use tidewater_scheduler::queue::{Claim, Short, Sizes, Snapshot, Tenant, Wait, Waiter};
 
 /// So many of a tenant's jobs are looked at. The rest wait their turn.
 const DEPTH: usize = 100;
@@ -29,6 +29,7 @@ impl State {
             ..Snapshot::default()
         };
         let (loads, mut short_arrays) = (self.loads(|_| true), BTreeSet::new());
+        let mut claims = BTreeMap::<_, Vec<_>>::new();
         for (id, tally) in self.directory.jobs() {
             let job = &self.jobs[&id];
             let (of, load) =
@@ -46,7 +47,9 @@ impl State {
             if let Some(task) = job.submission.job.task.filter(|_| !job.history.is_suspended) {
                 let array = &self.jobs[&task.array];
                 growth = growth.at_least(expected_size(array, tenant) - held);
-                tenant.task_cpus += wanted_cpus(array, job, load);
+                if tally.suspended == 0 || load.nodes > 0 {
+                    tenant.task_cpus += wanted_cpus(array, job, load);
+                }
                 // More tasks would only take the memory that these wait for.
                 let lacks_room = tally.unplaced + tally.suspended > 0
                     || load.is_cramped
@@ -54,8 +57,14 @@ impl State {
                     || self.ledger.awaited(id, self.now).is_some();
                 short_arrays.extend(lacks_room.then_some(task.array));
             }
-            tenant.left -= growth;
+            let is_blocked = awaited.is_some_and(|it| !it.fits_in(tenant.left));
+            let is_from_queue = job.history.start.is_some();
+            let claim = Claim { since, held, growth, is_blocked, is_from_queue };
+            claims.entry(of).or_default().push(claim);
             tenant.started.extend(job.history.start.map(|_| (since, held + growth)));
+        }
+        for (of, claims) in claims {
+            snapshot.tenants.entry(of).and_modify(|it| it.allow_for(claims));
         }
         let mut set_aside = Vec::new();
         for (&of, ready) in &self.queue.ready {
