@@ -14,7 +14,7 @@ with Cluster(nodes=2, cpus=12) as cluster:
     for _ in range(1 if CONTROL else 3):
         job = cluster.detach("--array", "1-24", *["--reserve", "110MiB"] * CONTROL, GROWS, "--", 100, 5)
 
-        def outcome():
+        def outcome(job=job):
             left = [it for it in cluster.listing("jobs", job) if it["ended_at"] is None]
             return [it for it in left if it["running_s"] > 45] if left else "ended"
 
