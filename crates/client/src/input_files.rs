@@ -122,7 +122,12 @@ impl InputFiles {
         if !turns_back && in_job(&spelt) == Some(join(folder, &said)) {
             return Some(said);
         }
-        Some(input_names::path_from(folder, &end))
+        // A copy of an absolute link must lead to the same place.
+        Some(if said.is_absolute() {
+            join("/", &end)
+        } else {
+            input_names::path_from(folder, &end)
+        })
     }
 
     fn describe(&mut self, path: &Path, place: &Path) -> Result<fs::Metadata, Error> {

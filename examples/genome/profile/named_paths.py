@@ -8,6 +8,8 @@ import tempfile
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+from expansion import expanded
+
 THIS_FOLDER = re.compile(r"""(?:\$PWD\b|\$\{PWD\}|\$\(pwd\)|`pwd`)("?)/""")
 MKDIR = re.compile(r"\bmkdir\s[^;&|\n$`]*")
 # A `*` in these is no pattern.
@@ -18,8 +20,8 @@ WALK_OF_THIS_FOLDER = re.compile(r"\b(?:find|tar|zip|ls|du|tree|grep\s+-\w*[rR]\
 AFTER_COMPUTED = re.compile(r"""[)`]"?/""")
 # With `-C`, its `.` is that folder.
 TAR_ELSEWHERE = re.compile(r"\btar\s(?:(?!\s\./?\s)[^;&|\n])*-C\s+(?!\./?\s)")
-# A folder that is named only in a message, as the target of a copy or after a flag for output, is not read.
-UNREAD = re.compile(r"\becho\s[^;&|\n$`<>()]*(?=[;&\n]|$)|(\b(?:cp|mv)\s[^;&|\n<>]*\s)[^\s;&|<>]+(?=\s*(?:[;&\n]|$))|\s--?o(?:ut(?:put)?(?:[-_]?dir)?)?[\s=]+[^\s;&|]+")
+# A folder that is named only in one of these is not read.
+MESSAGE = re.compile(r"\becho\s[^;&|\n$`<>()]*(?=[;&\n]|$)")
 APPENDED = re.compile(r"""(?:>>|\btee\s+(?:-a|--append)\s)\s*["']?([^\s"'`<>|;&()]+)""")
 REPLACED = re.compile(r"""(?<!>)>\s*["']?([^\s"'`<>|;&()]+)""")
 # A folder of up to this size is sent at once, which spares a second start.
@@ -27,18 +29,24 @@ SMALL_FOLDER_BYTES = 4 << 20
 
 
 def words_of(command: str) -> set[str]:
+    words = expanded(THIS_FOLDER.sub(r"\1", command))
+    return (pieces_of(command) | words | {word.partition("=")[2] for word in words}) - {""}
+
+
+def pieces_of(command: str) -> set[str]:
+    """A path may lie inside a word, such as a script in quotes."""
     return set(re.findall(r"[^\s\"'`=<>|;&(),]+", AFTER_COMPUTED.sub(" $_/", THIS_FOLDER.sub(r"\1", command))))
 
 
 def named_paths(command: str, inputs: list[str]) -> list[str]:
     words, unquoted = words_of(MKDIR.sub("", command)), QUOTED.sub("_", command)
-    if not re.search(r"\s(?:-t|--target-directory)\b", command):
-        read = words_of(UNREAD.sub(r"\1 ", MKDIR.sub("", command)))
-        words = {word for word in words if word in read or not os.path.isdir(word)}
-    patterns = [word for word in words if re.search(r"[*?[]", word) and (word.strip("*?./") or word in words_of(unquoted))]
+    read = words_of(MESSAGE.sub(" ", MKDIR.sub("", command)))
+    words = {word for word in words if word in read or not os.path.isdir(word)}
+    patterns = [word for word in words if re.search(r"[*?[]", word) and (word.strip("*?./") or word in pieces_of(unquoted))]
     patterns += [f"{glob.escape(word)}.*" for word in words if os.path.basename(word) and (os.path.dirname(word) or os.path.isfile(word))]
     patterns += ["*", ".*"] if WALK_OF_THIS_FOLDER.search(TAR_ELSEWHERE.sub("", unquoted)) else []
     paths = words | ({path for pattern in patterns for path in glob.glob(pattern)} - {".git"})
+    paths |= expanded(THIS_FOLDER.sub(r"\1", MESSAGE.sub(" ", MKDIR.sub("", command))), matches_patterns=True)
     return [part for path in paths if is_the_workflows(path, inputs) for part in readable_parts(path)]
 
 

@@ -19,12 +19,13 @@ if not os.access("/", os.W_OK):
 data = Path(tempfile.mkdtemp(prefix="case-data-", dir="/"))
 atexit.register(shutil.rmtree, data)
 write({"me/reads/a.txt": "1\n", "others/unrelated": "x\n"}, data)
-os.environ["PROBE"] = str(data / "others/unrelated")
+# A variable that held the plain path would name the file, and so have it shipped.
+os.environ["PROBE"] = f"x{data}/others/unrelated"
 write({"Snakefile": f"""
 rule join:
     input: "{data}/me/reads"
     output: "all"
-    shell: "for d in $(dirname {{input}})/{'reads*' if CONTROL else '*'}/; do cat $d/a.txt; done > {{output}}; if [ -e ${{{{PROBE:-none}}}} ]; then echo shipped $PROBE >> {{output}}; fi"
+    shell: "for d in $(dirname {{input}})/{'reads*' if CONTROL else '*'}/; do cat $d/a.txt; done > {{output}}; if [ -e $(echo $PROBE | cut -c2-) ]; then echo shipped $PROBE >> {{output}}; fi"
 """})
 with Cluster(nodes=2, cpus=1) as cluster:
     status, err = snakemake(PROJECT, cluster)

@@ -1,7 +1,7 @@
 //! Lists commands and folders in an image, with the interpreters and libraries that they need.
 
 use super::commands::{self, Commands};
-use super::executable::Executable;
+use super::executable::{Executable, inherited_search_path};
 use super::libraries::Libraries;
 use super::tree::Tree;
 use super::{Files, LIBRARY_PATH, absolute, contents};
@@ -31,6 +31,8 @@ pub struct Builder {
     pub libraries: usize,
     pub has_fixed_programs: bool,
     finds_commands: bool,
+    /// Libraries that a command may load as it runs, by their real paths.
+    modules: BTreeSet<PathBuf>,
 }
 
 impl Builder {
@@ -48,6 +50,7 @@ impl Builder {
             libraries: 0,
             has_fixed_programs: false,
             finds_commands: launch.find_commands,
+            modules: BTreeSet::new(),
         })
     }
 
@@ -62,6 +65,8 @@ impl Builder {
         }
         self.tree.files = others;
         let code = folders.iter().flatten().filter(|(name, _)| image::is_code(name));
+        self.modules
+            .extend(code.clone().filter(|(name, _)| is_library(name)).map(|(_, it)| it.clone()));
         // A folder may well have plugins that cannot be loaded here, so what they lack is no error.
         let needed = Libraries::of(code.map(|(_, path)| path), &self.library_path)?;
         self.add_libraries(&needed).and(Ok(folders))
@@ -81,7 +86,20 @@ impl Builder {
     pub fn add_libraries_of(&mut self, files: &[PathBuf]) -> Result<(), Error> {
         let code = files.iter().filter(|path| path.extension().is_some_and(|it| it == "so"));
         let real = Vec::from_iter(code.flat_map(fs::canonicalize));
+        self.modules.extend(real.clone());
         self.add_libraries(&Libraries::of(&real, &self.library_path)?)
+    }
+
+    /// Adds what the modules find only through the search path of a command that loads them.
+    pub fn add_inherited_libraries(&mut self) -> Result<(), Error> {
+        let lists = self.executables.iter().filter_map(|it| inherited_search_path(it));
+        for mut folders in BTreeSet::from_iter(lists) {
+            if !folders.iter().all(|it| self.tree.has_all_of(it)) {
+                folders.extend(self.library_path.clone());
+                self.add_libraries(&Libraries::of(&self.modules, &folders)?)?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the ELF file that it begins in.
@@ -194,10 +212,13 @@ impl Builder {
     /// What `dlopen` could find in the user's own folders of libraries.
     pub fn plugins(&self) -> Vec<PathBuf> {
         let folders = self.library_path.iter().filter(|it| !it.join(LIBC).exists());
-        let is_library = |name: &str| name.ends_with(".so") || name.contains(".so.");
         folders
             .flat_map(|it| contents(it))
             .filter(|it| it.to_str().is_some_and(is_library) && it.is_file())
             .collect()
     }
+}
+
+fn is_library(name: &str) -> bool {
+    name.ends_with(".so") || name.contains(".so.")
 }

@@ -3,7 +3,7 @@
 use crate::Error;
 use crate::pack::ordinary_file_bytes;
 use object::read::elf::{Dyn, FileHeader, ProgramHeader};
-use object::{LittleEndian as LE, ReadCache, elf};
+use object::{LittleEndian as LE, ReadCache, ReadRef, elf};
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -72,4 +72,23 @@ impl Executable {
             Self::Static { is_fixed }
         })
     }
+}
+
+/// The folders in a program's `DT_RPATH`, where the loader also looks for what its modules need.
+pub fn inherited_search_path(program: &Path) -> Option<Vec<PathBuf>> {
+    let real = program.canonicalize().ok()?;
+    let file = &ReadCache::new(File::open(&real).ok()?);
+    let segments = elf::FileHeader64::<LE>::parse(file).ok()?.program_headers(LE, file).ok()?;
+    let entries = segments.iter().find_map(|it| it.dynamic(LE, file).ok()?)?;
+    let value = |tag| Some(entries.iter().find(|it| it.tag32(LE) == Some(tag))?.d_val(LE));
+    let offset = value(elf::DT_RPATH).filter(|_| value(elf::DT_RUNPATH).is_none())?;
+    let address = value(elf::DT_STRTAB)?.checked_add(offset)?;
+    let list = segments.iter().filter(|it| it.p_type(LE) == elf::PT_LOAD).find_map(|it| {
+        let (start, len) = it.file_range(LE);
+        let inside = address.checked_sub(it.p_vaddr(LE)).filter(|it| *it < len)?;
+        file.read_bytes_at_until(start.checked_add(inside)?..start.checked_add(len)?, 0).ok()
+    })?;
+    let origin = real.parent()?.to_str()?;
+    let list = str::from_utf8(list).ok()?.replace("${ORIGIN}", origin).replace("$ORIGIN", origin);
+    Some(list.split(':').map(PathBuf::from).filter(|it| it.is_absolute() && it.is_dir()).collect())
 }

@@ -100,6 +100,7 @@ pub fn gather(launch: &Launch) -> Result<(PathBuf, Option<Image>), Error> {
         env = needs.variables.into_iter().chain(env).collect();
     }
     folders.extend(builder.add_all(data)?);
+    builder.add_inherited_libraries()?;
     if launch.find_commands {
         let all = builder.commands.all();
         builder.commands.used.extend(all.iter().filter_map(|it| Some(it.parent()?.to_owned())));

@@ -55,6 +55,11 @@ impl Tree {
         Ok(())
     }
 
+    pub fn has_all_of(&self, folder: &Path) -> bool {
+        let is_whole = |real: &str| self.manifest.folder_attributes.contains_key(real);
+        folder.canonicalize().is_ok_and(|it| it.to_str().is_some_and(is_whole))
+    }
+
     /// Marks a file as withheld, unless it is listed. Nothing may be added afterwards.
     pub fn withhold(&mut self, path: &Path) -> Result<(), Error> {
         let Some((folder, name)) = path.to_str().and_then(|it| it.rsplit_once('/')) else {
