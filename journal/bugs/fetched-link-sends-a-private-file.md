@@ -10,4 +10,4 @@
 
 **Test.** `tests/cases/clients/fetched-link-sends-a-private-file.py`, `tests/cases/clients/fetched-link-leads-a-later-fetch-out.py`.
 
-**Cost.** Dangling links, links to installed files and links between threads' files are left out. So are links to inputs in `fetch`, which does not know where those came from. `files/links-folders-and-times-are-dropped.py` expected three such links, and now expects their notices.
+**Cost.** Dangling links, links to installed files and links between threads' files are left out. So are links to inputs in `fetch`, which does not know where those came from. `files/links-folders-and-times-are-dropped.py` expected three such links, and was changed to expect their notices. [The harmless ones](harmless-links-are-dropped.md) were brought back later.
