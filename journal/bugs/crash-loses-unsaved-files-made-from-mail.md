@@ -12,4 +12,4 @@
 
 **Cost.** A replay whose mail never comes holds up the job's end for 20 s, where it was given up at once.
 
-**What is left.** A sender that crashes too does not replay, so its message is gone (`promises/crash-of-both-ranks-loses-unsaved-files.py`). One that has moved since its stop does not resend either.
+**What is left.** A sender that has moved since its stop does not resend. [One that crashes too](crash-of-both-ranks-loses-unsaved-files.md) was dealt with later.

@@ -58,6 +58,8 @@ pub struct Entry {
     /// Set once it has ever been ordered to suspend.
     #[serde(default)]
     pub suspension: Option<Box<Suspension>>,
+    #[serde(default)]
+    pub mail_replay: MailReplay,
 }
 
 impl Entry {
@@ -68,7 +70,7 @@ impl Entry {
 
     /// Whether its job is ending, and a new copy would have nothing to deliver or to void.
     pub fn has_nothing_to_restore(&self) -> bool {
-        self.must_stop && self.files != Files::Held && self.restored_from().is_empty()
+        self.must_stop && self.files != Files::Held && self.restored_from().is_empty() && self.mail_replay == MailReplay::None
     }
 
     /// Whether its job's end waits for it.
@@ -80,6 +82,11 @@ impl Entry {
     /// Set while the thread is saved only for its job's cuts.
     pub fn member_in_cuts(&self) -> Option<&Member> {
         self.member.as_deref().filter(|member| member.job.mode.takes_cuts())
+    }
+
+    /// Whether it is a broken rank, which the others neither wait for nor roll back with them.
+    pub fn is_left_out_of_cuts(&self) -> bool {
+        self.catch_up == CatchUp::Undone && self.committed().is_some()
     }
 
     /// What the thread would be restored to, if its job recovers as a whole.
@@ -134,6 +141,16 @@ pub enum CatchUp {
     ShownSaved,
     /// It has been told to stop with files that are in no checkpoint. Its log has all that was shown of them.
     Replayable,
+}
+
+/// A thread that is lost after the stop replays all the same, while a [`CatchUp::Replayable`] one may need its mail.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum MailReplay {
+    #[default]
+    None,
+    Ordered,
+    /// Its own files need no more mail.
+    FilesRemade,
 }
 
 impl CatchUp {
@@ -242,4 +259,6 @@ pub enum Op {
     CopyDamaged,
     /// The replay that its job's end waits for has had to wait for another thread. It is repeated like `Obstructed`.
     ReplayWaits,
+    /// See [`MailReplay::FilesRemade`].
+    FilesRemade,
 }

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-"""A job recovers as a whole, and rank 0 has written a file. After a crash rank 1's replay strays, so the job stops with no last checkpoint.
-Rank 0's node then restarts during the delivery. The file should be delivered, and `fetch` says that it is lost."""
-# Expected to fail.
+"""A job recovers as a whole, and rank 0 has written a file. After a crash rank 1's replay strays, which fails the job.
+Rank 0's node then restarts during the delivery. The file must be delivered."""
 from pathlib import Path
 
 from held_disks import HOLD, start, with_held_disks

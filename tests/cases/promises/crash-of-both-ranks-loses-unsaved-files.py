@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """Both nodes' disks refuse checkpoints. A job is cancelled, so its file leaves from memory, and both nodes restart meanwhile.
-The replay needs a message that its stopped sender has lost. The file should be delivered, and `fetch` says that it is lost."""
-# Expected to fail.
+The replay needs a message that its stopped sender has lost. The file must be delivered."""
 from pathlib import Path
 
 from held_disks import (

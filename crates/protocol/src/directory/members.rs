@@ -1,7 +1,7 @@
 //! Keeps the state of a job that recovers as a whole, which is all in its ranks' entries.
 
 use super::Directory;
-use crate::entry::Entry;
+use crate::entry::{CatchUp, Entry};
 use crate::job_recovery::{Member, Report, coordinator};
 use tidewater_model::{JobId, ThreadId, ThreadKey};
 
@@ -25,7 +25,7 @@ impl Directory {
         if matches!(report, Report::Vote { .. }) {
             // A rollback could take back neither a birth nor a recorded exit, and a cut needs every rank.
             let may_join = |(thread, entry): (ThreadId, &Entry)| {
-                let is_away = entry.is_suspended() || entry.suspension_order().is_some();
+                let is_away = entry.is_suspended() || entry.suspension_order().is_some() || entry.catch_up == CatchUp::Undone;
                 thread.rank().is_some() && entry.spawned == 0 && !entry.exited && !is_away
             };
             if !self.entries(from.job).all(may_join) {
@@ -50,6 +50,11 @@ impl Directory {
         self.set_member(from, member);
     }
 
+    /// A cut or a round may have waited only for those.
+    pub(super) fn go_on_without_broken_ranks(&mut self, job: JobId) {
+        self.change_members(job, |_, members| coordinator::wait_for_no_others(members));
+    }
+
     /// Does nothing unless the job is joining.
     pub(super) fn call_off_joining(&mut self, job: JobId) {
         self.change_members(job, |_, members| coordinator::call_off(members));
@@ -65,7 +70,8 @@ impl Directory {
         let member = |(thread, entry): (ThreadId, &Entry)| {
             Some((thread, *entry.member.clone().filter(|_| !entry.must_stop)?))
         };
-        let (threads, mut members): (Vec<_>, Vec<_>) = self.entries(job).map_while(member).unzip();
+        let sound = self.entries(job).filter(|(_, entry)| !entry.is_left_out_of_cuts());
+        let (threads, mut members): (Vec<_>, Vec<_>) = sound.map_while(member).unzip();
         if members.is_empty() {
             return;
         }

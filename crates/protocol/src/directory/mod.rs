@@ -19,7 +19,7 @@ mod tests;
 pub use stopping::Undelivered;
 
 use crate::ending::{Event, Obstacle};
-use crate::entry::{CatchUp, Entry, Op, Seat};
+use crate::entry::{CatchUp, Entry, MailReplay, Op, Seat};
 use crate::wire::control::Location;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -98,6 +98,10 @@ pub struct Tally {
     /// Those that can never run again.
     pub undone: u64,
     pub told_to_stop: u64,
+    /// Those that rely on a replay for their files, and how many of them are at it under [`MailReplay::Ordered`].
+    pub replayable: u64,
+    pub remaking: u64,
+    pub replaying_mail: u64,
     /// Threads that the job's end waits for, once it is stopping.
     pub awaited: u64,
     pub recoveries: u64,
@@ -364,8 +368,11 @@ impl Directory {
     fn give_up(&mut self, key: ThreadKey, lost: Seat) {
         let entry = self.entry(key).expect("the index lists only entries").clone();
         let owner = seats(&entry).find(|&seat| seat != lost);
+        let others_rely = self.threads(key.job).tally.replayable > entry.relies_on_replay().into();
+        let replays_mail = others_rely && !entry.exited && entry.catch_up_after_loss() != CatchUp::Undone;
         let entry = Entry {
             owner,
+            mail_replay: if replays_mail { MailReplay::Ordered } else { MailReplay::None },
             epoch: entry.epoch.settled(),
             intent: None,
             unbroken_since: None,
@@ -446,6 +453,9 @@ impl Tally {
             (&mut self.catching_up, entry.is_catching_up()),
             (&mut self.undone, entry.catch_up == CatchUp::Undone),
             (&mut self.told_to_stop, entry.must_stop),
+            (&mut self.replayable, entry.relies_on_replay()),
+            (&mut self.remaking, entry.relies_on_replay() && entry.mail_replay == MailReplay::Ordered),
+            (&mut self.replaying_mail, entry.mail_replay != MailReplay::None),
             (&mut self.awaited, entry.is_awaited()),
             (&mut self.unplaced, living && entry.owner.is_none() && !entry.is_suspended()),
             (&mut self.suspending, entry.suspension_order().is_some()),

@@ -2,7 +2,7 @@
 
 use super::{Directory, Outcome};
 use crate::ending::Event;
-use crate::entry::{CatchUp, Entry, Files, MOST_EXTENTS, Op, Seat};
+use crate::entry::{CatchUp, Entry, Files, MOST_EXTENTS, MailReplay, Op, Seat};
 use tidewater_model::{Epoch, Exit, ThreadId, ThreadKey};
 
 /// A thread whose worker has died this often, less what has been forgiven, fails its job.
@@ -121,14 +121,16 @@ impl Directory {
             }
             Op::Retire if entry.exited => return self.put(key, None),
             Op::FailJob { reason } => {
-                let (is_restoring, is_coupled) = (entry.restoring, entry.member.is_some());
+                self.call_off_joining(key.job);
+                let entry = self.entry(key).expect("it has just spoken").clone();
+                let is_restoring = entry.restoring;
                 // It may have strayed from what it had shown.
                 self.put(key, Some(Entry { catch_up: CatchUp::Undone, ..entry }));
                 if is_restoring {
                     self.write_off(key);
                 }
-                let event = if is_coupled { Event::Abort } else { Event::Stop };
-                return self.step_ending(key.job, &event(Outcome::Broken(reason.clone())));
+                self.go_on_without_broken_ranks(key.job);
+                return self.stop_job(key.job, Outcome::Broken(reason.clone()));
             }
             // The stopped threads have not kept what it needs, so this one is stopped too.
             Op::ReplayWaits if entry.catch_up == CatchUp::Replayable => {
@@ -137,6 +139,9 @@ impl Directory {
             Op::ReplayWaits => {
                 self.threads(key.job).waiting_replays.insert(key.thread);
                 return;
+            }
+            Op::FilesRemade if entry.mail_replay == MailReplay::Ordered => {
+                entry.mail_replay = MailReplay::FilesRemade;
             }
             Op::StopJob { reason } => {
                 return self.stop_job(key.job, Outcome::Broken(reason.clone()));

@@ -1,11 +1,11 @@
 //! Carries out what [`crate::ending`] decides, for as long as a job has entries.
 //!
 //! Invariant: a thread makes no file before its entry says [`Files::Held`]. One that has been told to
-//! stop does nothing new, even if it is lost and restored. At most it replays, to make its files again.
+//! stop does nothing new, even if it is lost and restored. At most it replays, to make files again, or the mail for them.
 
 use super::{Directory, Outcome, Threads};
 use crate::ending::{self, Action, Ending, Event, Obstacle, Phase, files};
-use crate::entry::{CatchUp, Entry, Files};
+use crate::entry::{CatchUp, Entry, Files, MailReplay};
 use crate::job_recovery::coordinator;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Epoch, JobId, ThreadId, ThreadKey};
@@ -45,6 +45,22 @@ impl Directory {
         }
         if matches!(event, Event::Abort(_) | Event::Hurry) {
             self.give_up_replays(job);
+        }
+        self.end_mail_replays(job);
+    }
+
+    /// Those that rely on their replays deliver once all of them can. The others go on until that is done.
+    fn end_mail_replays(&mut self, job: JobId) {
+        let Some(tally) = self.tally(job).filter(|it| it.replaying_mail > 0 && it.remaking == 0)
+        else {
+            return;
+        };
+        let due = self.entries(job).filter(|(_, it)| {
+            it.mail_replay != MailReplay::None && (it.relies_on_replay() || tally.replayable == 0)
+        });
+        for (thread, entry) in Vec::from_iter(due.map(|(thread, it)| (thread, it.clone()))) {
+            let entry = Entry { mail_replay: MailReplay::None, ..entry };
+            self.put(ThreadKey { job, thread }, Some(entry));
         }
     }
 
@@ -178,9 +194,14 @@ impl Threads {
 
     /// What obstructs the checkpoints of every thread. A cut needs all ranks.
     fn common_obstacle(&self) -> Option<Obstacle> {
-        let takes_cuts = self.entries.values().next().and_then(Entry::member_in_cuts).is_some();
-        let lacks_a_rank = takes_cuts && self.tally.restoring + self.tally.unplaced > 0;
-        let of_ranks = takes_cuts.then(|| self.obstacles.values().copied().max()).flatten();
+        let sound = self.entries.iter().filter(|(_, it)| !it.is_left_out_of_cuts());
+        let ranks = sound.take_while(|(_, it)| it.member_in_cuts().is_some());
+        // A rank is found to be broken just as the others are being restored, so those are waited for.
+        let lacks_a_rank = ranks.clone().any(|(_, it)| match it.owner {
+            Some(_) => it.restoring && self.tally.undone == 0,
+            None => it.restoring || !it.exited && !it.is_suspended(),
+        });
+        let of_ranks = ranks.filter_map(|(thread, _)| self.obstacles.get(thread).copied()).max();
         of_ranks.or((lacks_a_rank || self.do_workers_keep_dying).then_some(Obstacle::Temporary))
     }
 

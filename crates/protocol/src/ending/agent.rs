@@ -15,6 +15,7 @@ pub struct Agent {
     stopped: Option<bool>,
     was_obstructed: bool,
     does_replay_wait: bool,
+    are_files_remade: bool,
     sent: Vec<Op>,
 }
 
@@ -41,6 +42,10 @@ impl Agent {
 
     pub fn on_replay_waiting(&mut self) {
         self.does_replay_wait = true;
+    }
+
+    pub fn on_files_remade(&mut self) {
+        self.are_files_remade = true;
     }
 
     pub fn on_stopped(&mut self, is_behind: bool) {
@@ -87,6 +92,7 @@ impl Agent {
             false => self.was_obstructed.then_some(Op::Obstructed(obstacle)),
         });
         ops.extend(self.does_replay_wait.then_some(Op::ReplayWaits));
+        ops.extend(self.are_files_remade.then_some(Op::FilesRemade));
         let earlier = std::mem::replace(&mut self.sent, ops.clone());
         ops.retain(|op| !earlier.contains(op));
         // A copy that has delivered its files keeps them until it hears that they are no longer wanted.

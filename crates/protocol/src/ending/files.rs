@@ -11,7 +11,7 @@
 //!
 //! Invariant: files count as delivered only if they have every change that was shown.
 
-use crate::entry::{CatchUp, Entry, Files};
+use crate::entry::{CatchUp, Entry, Files, MailReplay};
 use crate::wire::worker::Stop;
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,11 @@ impl Entry {
         !self.exited && self.files == Files::Held
     }
 
+    /// Whether only a replay could make its files again, if it were lost.
+    pub fn relies_on_replay(&self) -> bool {
+        self.holds_files() && self.catch_up == CatchUp::Replayable
+    }
+
     /// Whether it has been asked to catch up, and may have more to save.
     pub fn is_catching_up(&self) -> bool {
         self.catch_up != CatchUp::NotAsked && !self.must_stop && !may_stop(self, None)
@@ -63,6 +68,7 @@ impl Entry {
     pub fn stop_order(&self) -> Option<Stop> {
         let deliver = self.files == Files::Held;
         match self.must_stop {
+            true if self.mail_replay != MailReplay::None => Some(Stop::AfterMail),
             true if deliver && self.catch_up == CatchUp::Replayable => Some(Stop::AfterReplay),
             true => Some(Stop::Now { deliver }),
             false => (deliver && self.catch_up != CatchUp::NotAsked).then_some(Stop::Soon),

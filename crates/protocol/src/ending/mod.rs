@@ -69,7 +69,7 @@ pub enum Event {
     Changed,
     /// The job is cancelled, or has failed. It may be repeated, and the first outcome stands.
     Stop(Outcome),
-    /// The same, if no cut or replay can be counted on: a coupled rank can never run again, or a store has failed.
+    /// The same, if no cut or replay can be counted on: a store has failed.
     Abort(Outcome),
     /// A person has cancelled a job that was ending already, and takes its files as they are.
     Hurry,

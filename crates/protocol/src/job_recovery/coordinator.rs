@@ -67,8 +67,12 @@ pub fn roll_back(members: &mut [Member]) {
 
 /// The job has been told to stop, so the rank waits for no other to save a cut or to reach a round.
 pub fn stand_alone(member: &mut Member) {
-    let job = member.job;
-    advance(std::slice::from_mut(member), job);
+    wait_for_no_others(std::slice::from_mut(member));
+}
+
+/// These are all the members that are left.
+pub fn wait_for_no_others(members: &mut [Member]) {
+    advance(members, members[0].job);
 }
 
 fn advance(members: &mut [Member], mut job: Progress) {

@@ -16,7 +16,8 @@
 //!
 //! Invariant: every [`Member::committed`] of a job belongs to one cut and one stable round, until the
 //! job is told to stop. From then on no rank runs, so each takes cuts and is restored by itself. That
-//! replaces lost copies for as long as the job's files take to deliver.
+//! replaces lost copies for as long as the job's files take to deliver. A broken rank is left out
+//! sooner, so that the others can save their files. It stays in its incarnation, which any loss then ends.
 //!
 //! A job may change between this kind of recovery and the other while it runs: see [`Mode`].
 //!

@@ -306,6 +306,10 @@ impl ThreadIo {
     /// The answer that a replay has next, left unread. `None`: a new one may be logged. Blocks
     /// while the log is full.
     pub(super) fn replayed(&mut self, fx: &mut Effects) -> Poll<Option<Entry>> {
+        // Its stop has let out lines that a new answer could contradict.
+        if self.results.replays_mail && !self.is_replaying_an_answer() {
+            return Poll::Pending;
+        }
         if self.logged_output_hash != self.output.hash() {
             self.logged_output_hash = self.output.hash();
             let wrote = Entry::Wrote(self.output.hash());

@@ -8,6 +8,7 @@
 
 use super::coupling::Coupling;
 use super::log::Entry;
+use super::stop::Resending;
 use super::{Effects, ThreadIo};
 use crate::ending::FileState;
 use crate::job_recovery::Mode;
@@ -16,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use std::task::{Poll, ready};
 use std::time::Duration;
 
-/// A stopped thread resends at once what it has kept. But if it was lost too, it may never send that again.
+/// A stopped thread resends at once what it has kept. If it was lost too it must replay first, and may never get so far.
 const RESEND_PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -37,7 +38,10 @@ pub struct Results {
     catching_up: Option<CatchingUp>,
     /// It stops once its replay has made so many.
     #[serde(skip)]
-    stop_at_changes: Option<u64>,
+    pub stop_at_changes: Option<u64>,
+    /// It only says so then, and goes on to the end of its log.
+    #[serde(skip)]
+    pub replays_mail: bool,
     #[serde(skip)]
     has_told_of_wait: bool,
     /// When that replay stops waiting for another thread.
@@ -208,12 +212,31 @@ impl ThreadIo {
         fx.wake = true;
         let is_put_off = !self.life.is_silent() && !self.is_stopped() && self.is_behind();
         self.results.stop_at_changes = is_put_off.then(|| self.shown_changes());
+        self.results.replays_mail &= !is_put_off;
         is_put_off
     }
 
+    /// Obeys [`Stop::AfterMail`](crate::wire::worker::Stop::AfterMail).
+    pub fn replay_mail(&mut self, fx: &mut Effects) {
+        fx.wake = true;
+        self.results.stop_at_changes = Some(if self.life.is_silent() { 0 } else { self.shown_changes() });
+        self.results.replays_mail = true;
+        if self.is_stopped() {
+            self.resending = Resending::Begun;
+        }
+    }
+
+    pub fn replays_mail(&self) -> bool {
+        self.results.replays_mail
+    }
+
     /// Says once that the stop which was put off is due.
-    pub fn take_due_stop(&mut self) -> bool {
-        self.results.stop_at_changes.take_if(|it| *it <= self.results.changes).is_some()
+    pub fn take_due_stop(&mut self, fx: &mut Effects) -> bool {
+        let is_due = self.results.stop_at_changes.take_if(|it| *it <= self.results.changes).is_some();
+        if is_due && self.results.replays_mail {
+            fx.events.push(Event::FilesRemade);
+        }
+        is_due && !self.results.replays_mail
     }
 
     /// For a call that may wait for another thread.

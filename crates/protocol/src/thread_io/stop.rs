@@ -83,6 +83,9 @@ impl ThreadIo {
             // It does not follow on from what has been shown.
             self.output = Output::default();
         }
+        if std::mem::take(&mut self.results.replays_mail) {
+            self.results.stop_at_changes = None;
+        }
         self.report_results_at_stop(fx);
         if !self.life.is_silent() && !is_exiting {
             self.print_logged_lines(fx);

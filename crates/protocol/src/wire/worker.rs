@@ -161,6 +161,8 @@ pub enum Stop {
     Now { deliver: bool },
     /// It stops and delivers as soon as its files have all the changes that were shown.
     AfterReplay,
+    /// It replays as far as its log goes, to send its mail again, and says `FilesRemade` on the way. It does not exit.
+    AfterMail,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -312,6 +314,8 @@ pub enum Event {
     Chunks(ChunkEvent),
     /// Its job is ending, and the replay that would make its files again has to wait for another thread.
     ReplayWaits,
+    /// Under [`Stop::AfterMail`], its files have all the changes that were shown.
+    FilesRemade,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -415,6 +415,7 @@ fn obey_stop(thread: &mut Thread, stop: Stop, fx: &mut Effects) {
     match stop {
         Stop::Soon => thread.io.begin_catching_up(fx),
         Stop::Now { deliver } => thread.stop(deliver, fx),
+        Stop::AfterMail => thread.replay_mail(fx),
         Stop::AfterReplay if thread.io.put_off_stop(fx) => {}
         Stop::AfterReplay => thread.stop(true, fx),
     }

@@ -67,6 +67,8 @@ pub struct Thread {
     spare_extents: Vec<Extent>,
     prelude: Option<Box<template::Prelude>>,
     stalls: Stalls,
+    /// Any exit has come during [`Self::replay_mail`], and so has not begun.
+    is_exit_held: bool,
     /// Set while it waits for a range of a remote input, to how much its call has read.
     remote_wait: Option<u64>,
     /// How many of the ranges that its call needs have come. A small cache may have lost them again.
@@ -297,6 +299,7 @@ impl Thread {
             executable: None,
             spare_extents,
             stalls,
+            is_exit_held: false,
             remote_wait: None,
             remote_ranges_seen: 0,
             spins,
@@ -368,7 +371,8 @@ impl Thread {
 
     /// Its job is ending. A thread that is exiting delivers its files anyway, once their chunks are stored.
     pub fn stop(&mut self, deliver: bool, fx: &mut Effects) {
-        let is_exiting = matches!(self.state.next, Next::Exit(_))
+        let is_exiting = !mem::take(&mut self.is_exit_held)
+            && matches!(self.state.next, Next::Exit(_))
             && !self.io.is_broken()
             && !self.must_store_before_delivery();
         let is_under_way = is_exiting || self.io.has_exited() || self.io.is_stopped();
@@ -388,6 +392,12 @@ impl Thread {
         if !deliver {
             self.io.finish_stopping(fx);
         }
+    }
+
+    /// An exit would deliver its files where an earlier copy's stop has voided them, so it begins none.
+    pub fn replay_mail(&mut self, fx: &mut Effects) {
+        self.is_exit_held |= !matches!(self.state.next, Next::Exit(_));
+        self.io.replay_mail(fx);
     }
 
     /// How long it has left to sleep, if it is asleep.
@@ -463,7 +473,7 @@ impl Thread {
 
     /// Does one thing, and says whether nothing was left to do.
     fn step(&mut self, fx: &mut Effects) -> Outcome<bool> {
-        if self.io.take_due_stop() {
+        if self.io.take_due_stop(fx) {
             self.stop(true, fx);
         }
         self.write_notices(fx)?;
@@ -548,6 +558,7 @@ impl Thread {
                 self.grow_stack(address, fx)?;
                 self.state.next = Next::Resume;
             }
+            Next::Exit(_) if self.io.replays_mail() => return Err(Stop::Blocked),
             Next::Exit(exit) => {
                 self.require(0, u64::MAX)?;
                 ready(self.io.try_mark_unpreempted(fx))?;
