@@ -12,4 +12,4 @@
 
 **Cost.** A temporary file in the job's folder counts too. Each refused write takes a call to the leader and 5 ms.
 
-**What is left.** Nothing is reserved, since a reservation would outlast a deleted file and refuse right programs. So threads whose small results each fit, but not together, still fail their job as they deliver them.
+Results that [pass the limit only together](small-results-pass-the-limit-together.md) were dealt with later.

@@ -97,8 +97,8 @@ struct Batch {
     spans: BTreeMap<Author, SpanDecoder>,
     /// By the job itself, or by each of its tasks.
     added_bytes: BTreeMap<JobId, u64>,
-    /// The threads that deliver files, and the chunks that they name.
-    named: BTreeMap<ThreadKey, Vec<Range<u64>>>,
+    /// The threads that deliver files, with the bytes of those and the chunks that they name.
+    named: BTreeMap<ThreadKey, (u64, Vec<Range<u64>>)>,
 }
 
 impl Writer {
@@ -142,7 +142,7 @@ impl Writer {
                 state.note_voided_output(job, open.voided.bytes);
                 take(&mut batch.named)
                     .into_iter()
-                    .for_each(|(key, it)| state.note_delivery(key, it));
+                    .for_each(|(key, (bytes, chunks))| state.note_delivery(key, bytes, chunks));
                 let written_bytes = open.segment.len - open.confirmed_len;
                 state.make_room_for_output(job, written_bytes, take(&mut batch.added_bytes))
             });
@@ -232,9 +232,9 @@ impl Open {
                     let so_far = || self.spans.get(&thread).cloned().unwrap_or_default();
                     let spans = batch.spans.entry(thread).or_insert_with(so_far);
                     spans.push(&bytes[bytes.len() - new_len..]);
-                    batch.named.entry(*key).or_default().extend(spans.map(Span::chunks));
+                    batch.named.entry(*key).or_default().1.extend(spans.map(Span::chunks));
                 }
-                _ => _ = batch.named.entry(*key).or_default(),
+                _ => batch.named.entry(*key).or_default().0 += framed_bytes,
             }
             batch.taken.push((thread, stream.clone(), framed_bytes));
         }

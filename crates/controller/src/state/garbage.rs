@@ -5,6 +5,7 @@
 //! files needs none, since only the chunks that it names count.
 
 use super::State;
+use super::reserved_storage::Reservations;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
@@ -22,8 +23,7 @@ pub(super) struct Garbage {
     /// The chunks that each delivery has named so far.
     named: BTreeMap<Writer, Runs<()>>,
     sweeps: BTreeMap<TenantId, Sweep>,
-    /// What each thread may yet deliver from its memory, as it said with its last chunks.
-    pub unstored_bytes: BTreeMap<Writer, u64>,
+    pub reservations: Reservations,
 }
 
 struct Sweep {
@@ -47,10 +47,11 @@ impl Garbage {
 }
 
 impl State {
-    /// The thread is delivering its files, and these chunks are among them.
-    pub fn note_delivery(&mut self, key: ThreadKey, chunks: Vec<Range<u64>>) {
+    /// The thread delivers so many more bytes of its files, and these chunks are among them.
+    pub fn note_delivery(&mut self, key: ThreadKey, bytes: u64, chunks: Vec<Range<u64>>) {
         let Some(JobRef { job, task }) = self.reference(key.job) else { return };
         let writer = Writer { job, task, key };
+        self.garbage.reservations.entry(writer).and_modify(|it| it.spend(bytes));
         if self.volumes.may_have_garbage(writer) {
             let runs = chunks.into_iter().filter(|run| !run.is_empty()).map(|run| (run, ()));
             self.garbage.named.entry(writer).or_default().extend(runs);

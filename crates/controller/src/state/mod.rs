@@ -36,6 +36,7 @@ mod queue;
 mod read_backs;
 mod removal;
 mod repairs;
+mod reserved_storage;
 mod rounds;
 mod sessions;
 mod setbacks;

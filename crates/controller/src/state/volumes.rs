@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use tidewater_model::units::Size;
 use tidewater_model::{JobId, JobRef, NodeId, ThreadKey};
 use tidewater_protocol::chunks::{
-    ChunkId, Copies, LOST, NoRoom, Volume, VolumeId, VolumeName, Writer,
+    ChunkId, Copies, LOST, NoRoom, Volume, VolumeId, VolumeName, Writer, reserved_bytes,
 };
 use tidewater_protocol::ending::Obstacle;
 use tidewater_protocol::entry::Holder;
@@ -71,11 +71,20 @@ impl State {
             }
             &VolumeOp::FindRoom { wanted_bytes } => {
                 let limit = self.storage_limit(tenant).unwrap_or(u64::MAX);
-                let free_bytes = limit.saturating_sub(self.storage_bytes(tenant));
+                let taken_bytes = self.reserved_by_others(writer).saturating_add(self.storage_bytes(tenant));
+                let free_bytes = limit.saturating_sub(taken_bytes);
+                if wanted_bytes <= free_bytes {
+                    self.reservation(writer).for_results = reserved_bytes(wanted_bytes, free_bytes);
+                }
                 match free_bytes < wanted_bytes && self.awaits_garbage(tenant) {
                     true => VolumeReply::Sweeping,
                     false => VolumeReply::Room { free_bytes },
                 }
+            }
+            &VolumeOp::ReturnRoom { kept_bytes } => {
+                let reserved = &mut self.reservation(writer).for_results;
+                *reserved = kept_bytes.min(*reserved);
+                VolumeReply::Done
             }
             VolumeOp::DescribeCut => VolumeReply::Cut {
                 bytes: self.cut_bytes_on_a_disk(key.job),
@@ -106,12 +115,13 @@ impl State {
         unstored_bytes: u64,
     ) -> Result<()> {
         let tenant = self.tenant_of(writer.job);
-        let holds_files = |key| self.directory.entry(key).is_some_and(|it| it.holds_files());
-        self.garbage.unstored_bytes.retain(|it, _| holds_files(it.key));
-        self.garbage.unstored_bytes.insert(writer, unstored_bytes);
-        let theirs =
-            self.garbage.unstored_bytes.iter().filter(|(it, _)| self.tenant_of(it.job) == tenant);
-        self.check_storage(tenant, theirs.map(|(_, it)| *it).fold(bytes, u64::saturating_add))
+        let own = self.reservation(writer);
+        own.for_chunks = unstored_bytes;
+        if unstored_bytes > 0 {
+            own.for_results = 0;
+        }
+        let bytes = bytes.saturating_add(own.bytes()).saturating_add(self.reserved_by_others(writer));
+        self.check_storage(tenant, bytes)
     }
 
     fn parts_of(&self, job: JobId) -> impl Iterator<Item = &JobLoad> {

@@ -41,6 +41,8 @@ pub struct Requests {
     is_releasing: bool,
     /// The storage that the thread has asked after.
     wanted_bytes: Option<u64>,
+    /// What it still needs of the storage that is kept for it, until the leader knows.
+    kept_bytes: Option<u64>,
     is_finding_room: bool,
     loads: BTreeSet<ChunkId>,
     loading: BTreeSet<ChunkId>,
@@ -77,6 +79,7 @@ impl Requests {
                 self.stores.truncate(MOST_FLUSHES);
             }
             ChunkEvent::FindRoom { wanted_bytes } => self.wanted_bytes = Some(wanted_bytes),
+            ChunkEvent::ReturnRoom { kept_bytes } => self.kept_bytes = Some(kept_bytes),
             ChunkEvent::Load { new, wanted } => {
                 self.loads.extend(new);
                 self.loads.retain(|chunk| wanted.contains(chunk));
@@ -95,6 +98,7 @@ impl Session {
             self.store_chunks(key, batch);
         }
         self.load_chunks(key, now);
+        self.return_storage(key);
         self.find_storage(key);
         self.release_chunks(key);
         self.continue_sweep(key);
@@ -214,6 +218,23 @@ impl Session {
         stores.retain(|store| answers.iter().all(|(ticket, _)| *ticket != store.ticket));
         self.requests(key).served_at = Some(Instant::now());
         self.command(key, Command::Chunks(ChunkCommand::Stored { answers, horizon }));
+    }
+
+    fn return_storage(&mut self, key: ThreadKey) {
+        let requests = self.requests(key);
+        let Some(kept_bytes) = requests.kept_bytes.filter(|_| !requests.is_finding_room) else {
+            return;
+        };
+        requests.is_finding_room = true;
+        let tell = async move |owner: Owner| {
+            let is_heard = matches!(owner.ask(VolumeOp::ReturnRoom { kept_bytes }).await, VolumeReply::Done);
+            sleep(if is_heard { RETRY / 10 } else { RETRY }).await;
+            is_heard
+        };
+        self.work_on_chunks(key, tell, move |session, is_heard| {
+            session.requests(key).is_finding_room = false;
+            session.requests(key).kept_bytes.take_if(|it| is_heard && *it == kept_bytes);
+        });
     }
 
     fn find_storage(&mut self, key: ThreadKey) {

@@ -14,8 +14,11 @@ pub enum ChunkEvent {
     Store { new: Vec<Store>, wanted: Vec<u64>, unstored_bytes: u64 },
     /// The same, for chunks to read.
     Load { new: Vec<ChunkId>, wanted: Vec<ChunkId> },
-    /// How much more may its tenant store? If that is less than is wanted, garbage is released first.
+    /// How much more may it store? If that is less than is wanted, garbage is released first.
+    /// If it is enough, [some](crate::chunks::reserved_bytes) is kept for the thread.
     FindRoom { wanted_bytes: u64 },
+    /// Keep no more than this. It has no answer.
+    ReturnRoom { kept_bytes: u64 },
 }
 
 /// Whole pages of the thread's memory, which stay as they are for as long as the ticket is wanted.
@@ -77,6 +80,7 @@ pub enum VolumeOp {
     FindRoom {
         wanted_bytes: u64,
     },
+    ReturnRoom { kept_bytes: u64 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,8 +1,9 @@
 //! Refuses a write to a result that would not fit its tenant's storage.
 //!
 //! Files in memory count as storage only once they are delivered, which is too late to refuse them. So a thread
-//! asks the leader once its results outgrow half of what its tenant had left at the job's start. A file that has
-//! stored a chunk needs none of this, since each chunk leaves room for the rest.
+//! reserves room with the leader once its results outgrow a small part of what its tenant had left at the job's start,
+//! and returns the room of files that it deletes. A file that has stored a chunk needs none of this, since each
+//! chunk leaves room for the rest.
 
 use super::tree::{Node, delivered_name};
 use crate::thread::{Outcome, Stop, Thread, ready};
@@ -11,7 +12,7 @@ use std::ops::Range;
 use std::task::Poll;
 use tidewater_model::Behaviour;
 use tidewater_model::units::Size;
-use tidewater_protocol::chunks::{CHUNK_BYTES, LARGEST_FILE_BYTES, NoRoom, Place};
+use tidewater_protocol::chunks::{CHUNK_BYTES, LARGEST_FILE_BYTES, NoRoom, Place, reserved_bytes};
 use tidewater_protocol::thread_io::Effects;
 use tidewater_protocol::wire::chunks::ChunkEvent;
 use tidewater_protocol::wire::worker::Event;
@@ -23,6 +24,8 @@ const FRAMING_DIVISOR: u64 = 1024;
 const RECORD_BYTES: u64 = 32;
 /// What a new file's records are taken for, until they are counted.
 const NEW_FILE_BYTES: u64 = 1024;
+/// Results need no reservation while they are within this part of the tenant's room.
+const UNASKED_DIVISOR: u64 = 256;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct StorageLimit {
@@ -32,6 +35,9 @@ pub(super) struct StorageLimit {
     counted_side_bytes: u64,
     /// What the tenant had left when the leader was last asked.
     free_bytes: Option<u64>,
+    /// What the leader keeps for it, and by how much its files have shrunk since that was last compared with them.
+    reserved_bytes: u64,
+    freed_bytes: u64,
     #[serde(skip)]
     pub answer: Option<Poll<u64>>,
 }
@@ -56,12 +62,11 @@ impl Thread {
             return Ok(more_bytes);
         }
         let is_stored = self.system.chunks.as_ref().is_some_and(|it| it.cache.has_stored(file));
-        let bytes = self.delivery_bytes() + more_bytes;
-        let bytes = bytes + bytes / FRAMING_DIVISOR + LAST_WORDS_BYTES;
-        let unasked_bytes = (first_free_bytes / 2).saturating_sub(self.io.output_bytes());
-        let mut free_bytes = free_bytes.unwrap_or(unasked_bytes);
+        let bytes = with_overhead(self.delivery_bytes() + more_bytes);
+        let assumed_bytes = (first_free_bytes / 2).saturating_sub(self.io.output_bytes());
+        let unasked_bytes = assumed_bytes.min(first_free_bytes / UNASKED_DIVISOR.max(2 * self.io.ranks()));
         if bytes > unasked_bytes && !is_stored && self.files_to_deliver().any(|it| it == file) {
-            free_bytes = self.ask_for_free_storage(bytes, fx)?;
+            let free_bytes = self.ask_for_free_storage(bytes, fx)?;
             if bytes > free_bytes {
                 self.refuse_write(NoRoom::Quota(format!(
                     "its results would pass the {} that its tenant may still store; delete ended jobs \
@@ -69,11 +74,31 @@ impl Thread {
                     Size(free_bytes)
                 )))?;
             }
+            self.system.additions.storage_limit.reserved_bytes = reserved_bytes(bytes, free_bytes);
         }
-        self.system.additions.storage_limit.unchecked_bytes =
-            more_bytes + free_bytes.saturating_sub(bytes) / 2;
-        self.system.additions.storage_limit.counted_side_bytes = side_bytes;
+        let limit = &mut self.system.additions.storage_limit;
+        let spare_bytes = match is_stored {
+            true => free_bytes.unwrap_or(assumed_bytes).saturating_sub(bytes) / 2,
+            false => limit.reserved_bytes.max(unasked_bytes).saturating_sub(bytes),
+        };
+        (limit.unchecked_bytes, limit.counted_side_bytes) = (more_bytes + spare_bytes, side_bytes);
         Ok(more_bytes)
+    }
+
+    /// A file has just become so much shorter, or has gone.
+    pub(super) fn return_storage(&mut self, freed_bytes: u64, fx: &mut Effects) {
+        let limit = &mut self.system.additions.storage_limit;
+        limit.freed_bytes = limit.freed_bytes.saturating_add(freed_bytes);
+        if limit.reserved_bytes == 0 || limit.freed_bytes < limit.reserved_bytes / 8 {
+            return;
+        }
+        let kept_bytes = with_overhead(self.delivery_bytes());
+        let limit = &mut self.system.additions.storage_limit;
+        limit.freed_bytes = 0;
+        if kept_bytes < limit.reserved_bytes {
+            (limit.reserved_bytes, limit.unchecked_bytes) = (kept_bytes, 0);
+            fx.events.push(Event::Chunks(ChunkEvent::ReturnRoom { kept_bytes }));
+        }
     }
 
     /// A gap in its blocks is delivered as zeros, and so is the rest of a chunk that has changed.
@@ -128,4 +153,8 @@ impl Thread {
         (limit.free_bytes, limit.answer) = (Some(free_bytes), None);
         Ok(free_bytes)
     }
+}
+
+fn with_overhead(bytes: u64) -> u64 {
+    bytes + bytes / FRAMING_DIVISOR + LAST_WORDS_BYTES
 }
