@@ -5,7 +5,7 @@ mod stores;
 mod submission;
 
 pub use accounts::{Account, TaskEnd, Usage};
-pub use stores::{JobStores, Publication};
+pub use stores::{JobStores, Publication, RemovedArray};
 pub use submission::{Submission, Terms};
 
 use crate::state::TokenHash;
@@ -99,6 +99,8 @@ pub struct Tenant {
     pub tokens: Vec<TokenHash>,
     #[serde(default)]
     pub stores: Vec<tidewater_model::objects::AllowedStore>,
+    #[serde(default)]
+    pub removed_arrays: Vec<RemovedArray>,
 }
 
 impl Tenant {

@@ -186,15 +186,16 @@ impl Location {
     }
 
     /// Publishes the parts with these ETags. The innermost folders of the file's path get these modes, if they are new.
+    /// Returns false, and closes the upload, if another task has taken the name in a shared folder.
     pub async fn complete(
         &self,
         upload: String,
         parts: Vec<String>,
         folder_modes: Vec<u16>,
         modified_ns: Option<i64>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         match &self.0 {
-            Backend::S3(object) => object.complete(upload, parts).await,
+            Backend::S3(object) => object.complete(upload, parts).await.and(Ok(true)),
             Backend::Folder(file) => {
                 on_thread(file, move |it| it.complete(upload, folder_modes, modified_ns)).await
             }

@@ -70,7 +70,10 @@ impl Entry {
 
     /// Whether its job is ending, and a new copy would have nothing to deliver or to void.
     pub fn has_nothing_to_restore(&self) -> bool {
-        self.must_stop && self.files != Files::Held && self.restored_from().is_empty() && self.mail_replay == MailReplay::None
+        self.must_stop
+            && self.files != Files::Held
+            && self.restored_from().is_empty()
+            && self.mail_replay == MailReplay::None
     }
 
     /// Whether its job's end waits for it.

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 """An output folder on a local disk is moved by a copy that keeps no extended attributes, as `rsync -a`, `tar` and `cp -rp` do. One more task is then run.
 
-It replaces task 0's result, though a task replaces "never what another index did" (STORES.md). With CONTROL=1 the attributes are kept.
+It must leave task 0's result, since a task replaces "never what another index did" (STORES.md). With CONTROL=1 the attributes are kept.
 """
-# Expected to fail.
 import subprocess
 
 from rig import Cluster, cannot_tell, verdict

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 """Two arrays with different indices publish at once in one folder, which two FUSE servers show.
 
-Nothing tells a node that they show the same, so both take the same names, and results are lost with status 0. With CONTROL=1 both use one path.
+Nothing tells a node that they show the same, and yet no result may be lost. With CONTROL=1 both use one path.
 """
-# Expected to fail.
 # Needs root.
 from connector_rig import CONTROL, SHARED, allowing, mounted
 

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-"""As rerun-after-the-upgrade-replaces-anothers-result.py, but the first array is removed before the rerun. Nothing then says whose the result is, and it is replaced."""
-# Expected to fail.
+"""As rerun-after-the-upgrade-replaces-anothers-result.py, but the first array is removed before the rerun."""
 import os
 import runpy
 from pathlib import Path

@@ -71,6 +71,11 @@ impl File {
         self.bytes >= self.whole_bytes
     }
 
+    /// Whether a published copy of it could bear this second of Unix time.
+    pub fn may_have_time(&self, at: i64) -> bool {
+        self.modified_ns.is_none_or(|ns| ns.div_euclid(1_000_000_000) == at)
+    }
+
     /// Nothing is done in proportion to its size before this. A hole costs no storage, so a worker
     /// that has been taken over can claim one of any length.
     pub fn check_size(&self, name: &str) -> Result<(), String> {

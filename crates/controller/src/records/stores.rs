@@ -42,6 +42,16 @@ pub struct Publication {
     pub is_complete: bool,
 }
 
+/// What is kept of an array that may have published files, to tell whose those are.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RemovedArray {
+    /// In seconds of Unix time.
+    pub life: std::ops::Range<i64>,
+    /// The first and last index of each run of those that succeeded.
+    pub tasks: Vec<(u32, u32)>,
+    pub made_marks: bool,
+}
+
 impl JobStores {
     pub fn current_access(&self) -> Access {
         let allowed = self.still_allowed.as_ref().unwrap_or(&self.access.allowed).clone();

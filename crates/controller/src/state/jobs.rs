@@ -286,6 +286,7 @@ impl State {
         self.volumes.remove_job(id);
         let job = self.jobs.remove(&id).expect("the job is on record");
         self.recount_footprint(id);
+        self.note_removed_array(&job);
         self.job_keys.remove(&(job.submission.job.tenant, job.submission.key.clone()));
         let pages =
             job.tasks.iter().flat_map(|tasks| tasks.pages.keys()).map(|&page| Key::Tasks(id, page));

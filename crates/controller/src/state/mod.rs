@@ -46,6 +46,7 @@ mod stopping;
 mod storage;
 mod stores;
 mod tenants;
+mod unmarked;
 mod unreachable;
 mod uploads;
 mod usage;

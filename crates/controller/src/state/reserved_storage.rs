@@ -37,7 +37,11 @@ impl State {
         let holds_files = |key| self.directory.entry(key).is_some_and(|it| it.holds_files());
         self.garbage.reservations.retain(|it, _| holds_files(it.key));
         let tenant = self.tenant_of(writer.job);
-        let others = self.garbage.reservations.iter().filter(|(it, _)| **it != writer && self.tenant_of(it.job) == tenant);
+        let others = self
+            .garbage
+            .reservations
+            .iter()
+            .filter(|(it, _)| **it != writer && self.tenant_of(it.job) == tenant);
         others.map(|(_, it)| it.bytes()).fold(0, u64::saturating_add)
     }
 }

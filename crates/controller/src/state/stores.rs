@@ -18,8 +18,6 @@ const TROUBLE_SHOWN_FOR: Duration = Duration::from_secs(6);
 const MOST_PUBLISHING_TASKS: usize = 128;
 /// How many nodes a call has to choose from.
 const SAMPLED_NODES: usize = 32;
-/// By how much a store's clock may differ from the leader's.
-const CLOCK_SLACK_S: f64 = 5.0;
 
 #[derive(Default)]
 pub(super) struct Stores {
@@ -142,22 +140,6 @@ impl State {
     /// Whether the job was admitted by a release that marked nothing that it published.
     pub fn predates_marks(&self, job: JobId) -> bool {
         self.jobs.get(&job).is_some_and(|it| it.submission.job.behaviour < Behaviour::V3)
-    }
-
-    /// The tasks of such arrays that could have published a file at this second of Unix time.
-    pub fn unmarked_publishers(&self, tenant: TenantId, at: i64) -> Vec<(JobId, Vec<u32>)> {
-        let old = self.jobs.iter().filter(|(id, it)| {
-            it.tasks.is_some() && it.submission.job.tenant == tenant && self.predates_marks(**id)
-        });
-        let publishers = old.filter_map(|(&id, array)| {
-            let ends = array.tasks.as_ref()?.pages.values().flatten().filter(|(_, end)| {
-                let life =
-                    end.started_at.unwrap_or(0.0) - CLOCK_SLACK_S..end.ended_at + CLOCK_SLACK_S;
-                end.outcome == Outcome::Succeeded && life.contains(&(at as f64))
-            });
-            Some((id, Vec::from_iter(ends.map(|it| it.0)))).filter(|it| !it.1.is_empty())
-        });
-        publishers.collect()
     }
 
     /// Holds the tenant's jobs to its `new` list. One that has ended may still close its uploads.

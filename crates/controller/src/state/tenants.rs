@@ -61,10 +61,16 @@ impl State {
             max_storage_bytes: None,
             tokens,
             stores: Vec::new(),
+            removed_arrays: Vec::new(),
         };
         let new = changed(new, change)?;
         if let Ok(id) = self.tenant_named(&new.name) {
-            let same = new == Tenant { tokens: Vec::new(), ..self.tenants[&id].clone() };
+            let same = new
+                == Tenant {
+                    tokens: Vec::new(),
+                    removed_arrays: Vec::new(),
+                    ..self.tenants[&id].clone()
+                };
             return same.then(|| self.tenant_info(id)).ok_or_else(|| {
                 let name = &new.name;
                 Error::Refused(format!(
@@ -156,7 +162,7 @@ impl State {
         self.plan_soon();
     }
 
-    fn save_tenant(&mut self, id: TenantId, tenant: Tenant) -> TenantInfo {
+    pub(super) fn save_tenant(&mut self, id: TenantId, tenant: Tenant) -> TenantInfo {
         self.writes.put(Key::Tenant(id), &tenant);
         self.install_tenant(id, tenant);
         self.tenant_info(id)

@@ -71,7 +71,8 @@ impl State {
             }
             &VolumeOp::FindRoom { wanted_bytes } => {
                 let limit = self.storage_limit(tenant).unwrap_or(u64::MAX);
-                let taken_bytes = self.reserved_by_others(writer).saturating_add(self.storage_bytes(tenant));
+                let taken_bytes =
+                    self.reserved_by_others(writer).saturating_add(self.storage_bytes(tenant));
                 let free_bytes = limit.saturating_sub(taken_bytes);
                 if wanted_bytes <= free_bytes {
                     self.reservation(writer).for_results = reserved_bytes(wanted_bytes, free_bytes);
@@ -120,7 +121,8 @@ impl State {
         if unstored_bytes > 0 {
             own.for_results = 0;
         }
-        let bytes = bytes.saturating_add(own.bytes()).saturating_add(self.reserved_by_others(writer));
+        let bytes =
+            bytes.saturating_add(own.bytes()).saturating_add(self.reserved_by_others(writer));
         self.check_storage(tenant, bytes)
     }
 

@@ -248,12 +248,12 @@ impl Publisher<'_> {
         })
     }
 
-    /// 8d25f939 marked no files, so this goes by which of its tasks had one of that name at that time.
+    /// It goes by which tasks had a file of that name at that time, or else by which were running then.
     async fn owner_of_unmarked(&self, name: &str, modified_at: i64) -> Result<Owner> {
         let (leader, tenant) = (self.client.leader, self.client.stores.tenant);
-        let mut owner = Owner::NoTask;
+        let (mut owner, is_shared) = (Owner::NoTask, self.folder.bucket().is_none());
         for (array, tasks) in
-            leader.decide_at_once(|state| state.unmarked_publishers(tenant, modified_at))
+            leader.decide_at_once(|state| state.unmarked_publishers(tenant, modified_at, is_shared))
         {
             let files = match leader.list_remaining_files(array).await.map_err(StoreError::from) {
                 Ok((files, _)) => files,
@@ -261,7 +261,9 @@ impl Publisher<'_> {
                 Err(_) => continue,
             };
             let has_it = |&task: &u32| {
-                files.of_task(Some(task)).any(|it| it.1.trim_start_matches("./") == name)
+                files.of_task(Some(task)).any(|it| {
+                    it.1.trim_start_matches("./") == name && it.2.may_have_time(modified_at)
+                })
             };
             for task in tasks.into_iter().filter(has_it) {
                 if Some(task) == self.target.task {
@@ -270,7 +272,10 @@ impl Publisher<'_> {
                 owner = Owner::Another;
             }
         }
-        Ok(owner)
+        let was_among = leader.decide_at_once(|state| {
+            state.was_among_removed_publishers(tenant, modified_at, is_shared, self.target.task?)
+        });
+        Ok(if was_among == Some(false) { Owner::Another } else { owner })
     }
 }
 

@@ -29,6 +29,7 @@ use tokio::time::{sleep, timeout};
 const MOST_PARTS: u64 = 10_000;
 const LEAST_PART_BYTES: u64 = 8 << 20;
 const FILES_AT_ONCE: usize = 16;
+const MOST_LOST_NAMES: usize = 3;
 /// What is left once every upload is closed is only litter.
 const CLEAN_UP_WITHIN: Duration = Duration::from_secs(30);
 /// A store that stays away for longer is taken to be gone.
@@ -97,11 +98,18 @@ impl Publisher<'_> {
                 let url = self.folder_url(&name, taken).await?;
                 return self.client.call(&url, StoreOp::MakeFolder { modes }).await.map(drop);
             }
-            let (url, _claim) = self.claim_url(&name, about.thread, taken).await?;
-            match is_repeat && self.is_published(&url).await? {
-                true => Ok(()),
-                false => self.publish(&url, about, file, segments).await,
+            for _ in 0..MOST_LOST_NAMES {
+                let (url, _claim) = self.claim_url(&name, about.thread, taken).await?;
+                if is_repeat && self.is_published(&url).await?
+                    || self.publish(&url, about.clone(), file.clone(), segments).await?
+                {
+                    return Ok(());
+                }
             }
+            Err(StoreError::Unavailable(format!(
+                "other tasks keep taking the name {:?}",
+                name.alone
+            )))
         }));
         let mut published =
             stream::iter(rest).buffered(FILES_AT_ONCE).try_ready_chunks(FILES_AT_ONCE);
@@ -198,13 +206,14 @@ impl Publisher<'_> {
         tidewater_objects::retry(look, client.carries_on).await
     }
 
+    /// Returns false if another task has taken the name, by a way that no claim covers.
     async fn publish(
         &self,
         url: &Url,
         about: OutputFile,
         file: File,
         segments: &[Segment],
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let (client, OutputFile { mode, folder_modes, modified_ns, .. }) = (&self.client, about);
         let lane = &client.lane(url);
         let part_bytes = part_bytes(file.bytes);
@@ -238,7 +247,7 @@ impl Publisher<'_> {
             parts.boxed().try_buffer_unordered(PARTS_AT_ONCE).boxed().try_collect().await?;
         etags.sort_unstable();
         let parts = etags.into_iter().map(|(_, etag)| etag).collect();
-        match client
+        let is_published = match client
             .call(
                 url,
                 StoreOp::Complete { upload: upload.clone(), parts, folder_modes, modified_ns },
@@ -246,10 +255,10 @@ impl Publisher<'_> {
             .await
         {
             // The reply to an earlier attempt was lost.
-            Err(StoreError::Missing(_)) if self.is_published(url).await? => {}
-            outcome => drop(outcome?),
-        }
-        self.record(|it| it.with_upload(url, None)).await.map(drop)
+            Err(StoreError::Missing(_)) if self.is_published(url).await? => true,
+            outcome => !matches!(outcome?, StoreReply::NameTaken),
+        };
+        self.record(|it| it.with_upload(url, None)).await.and(Ok(is_published))
     }
 }
 

@@ -54,7 +54,8 @@ async fn carry_out(
         StoreOp::CleanUp => location.clean_up(writer?).await.and(Ok(Done)),
         StoreOp::Begin { mode } => location.begin(writer?, mode).await.map(Id),
         StoreOp::Complete { upload, parts, folder_modes, modified_ns } => {
-            location.complete(upload, parts, folder_modes, modified_ns).await.and(Ok(Done))
+            let is_published = location.complete(upload, parts, folder_modes, modified_ns).await?;
+            Ok(if is_published { Done } else { StoreReply::NameTaken })
         }
         StoreOp::Abort { upload } => location.abort(upload).await.and(Ok(Done)),
         StoreOp::Resolve => location.resolve().await.map(StoreReply::Destination),

@@ -227,7 +227,8 @@ impl Session {
         };
         requests.is_finding_room = true;
         let tell = async move |owner: Owner| {
-            let is_heard = matches!(owner.ask(VolumeOp::ReturnRoom { kept_bytes }).await, VolumeReply::Done);
+            let is_heard =
+                matches!(owner.ask(VolumeOp::ReturnRoom { kept_bytes }).await, VolumeReply::Done);
             sleep(if is_heard { RETRY / 10 } else { RETRY }).await;
             is_heard
         };

@@ -3,6 +3,7 @@
 //! `object_store`'s own backend follows links anywhere, and cannot share an upload between machines. Here
 //! every path is resolved beneath the allowed folder, as it is opened.
 
+mod lock;
 mod marks;
 mod mounts;
 
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use cap_std::fs::{
     Dir, DirBuilder, DirBuilderExt, Metadata, MetadataExt, OpenOptions, OpenOptionsExt,
 };
+use lock::NameLock;
 use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
 use rustix::io::Errno;
 use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
@@ -297,7 +299,7 @@ impl SharedFile {
         upload: String,
         folder_modes: Vec<u16>,
         modified_ns: Option<i64>,
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
         let (root, path) = (self.open_root()?, self.path_of(&self.url));
         let folder = path.with_file_name("");
         // A late attempt must not even make folders.
@@ -305,9 +307,22 @@ impl SharedFile {
         modified_ns.inspect(|&ns| set_modified(&root, upload.as_ref(), ns));
         self.make_folders(&root, &folder, &folder_modes)?;
         let is_local = self.is_local(&root, &folder)?;
-        marks::finish(&root, upload.as_ref(), &path, self.mark().as_deref(), is_local)?;
-        root.rename(upload, &root, &path)?;
-        sync_folder(&root.open_dir(folder)?)
+        let publish = |draft: &Path| {
+            marks::finish(&root, draft, &path, self.mark().as_deref(), is_local)?;
+            root.rename(draft, &root, &path).and(Ok(true))
+        };
+        let is_published = match self.writer.as_ref().and_then(|it| it.task) {
+            None => publish(upload.as_ref())?,
+            Some(own) => NameLock::new(&root, upload.as_ref(), &path).hold(|draft| {
+                match self.maker()? {
+                    Maker::Writer { task: Some(task), .. } if task != own => {
+                        root.remove_file(draft).and(Ok(false))
+                    }
+                    _ => publish(draft),
+                }
+            })?,
+        };
+        sync_folder(&root.open_dir(folder)?).and(Ok(is_published))
     }
 
     pub fn make_folder(&self, writer: &Writer, modes: &[u16]) -> io::Result<()> {
@@ -318,7 +333,7 @@ impl SharedFile {
     }
 
     pub fn abort(&self, upload: String) -> io::Result<()> {
-        self.open_root()?.remove_file(upload)
+        NameLock::new(&self.open_root()?, upload.as_ref(), &self.path_of(&self.url)).discard()
     }
 
     pub fn explain(&self, error: io::Error) -> StoreError {

@@ -25,7 +25,9 @@ impl Directory {
         if matches!(report, Report::Vote { .. }) {
             // A rollback could take back neither a birth nor a recorded exit, and a cut needs every rank.
             let may_join = |(thread, entry): (ThreadId, &Entry)| {
-                let is_away = entry.is_suspended() || entry.suspension_order().is_some() || entry.catch_up == CatchUp::Undone;
+                let is_away = entry.is_suspended()
+                    || entry.suspension_order().is_some()
+                    || entry.catch_up == CatchUp::Undone;
                 thread.rank().is_some() && entry.spawned == 0 && !entry.exited && !is_away
             };
             if !self.entries(from.job).all(may_join) {

@@ -369,7 +369,8 @@ impl Directory {
         let entry = self.entry(key).expect("the index lists only entries").clone();
         let owner = seats(&entry).find(|&seat| seat != lost);
         let others_rely = self.threads(key.job).tally.replayable > entry.relies_on_replay().into();
-        let replays_mail = others_rely && !entry.exited && entry.catch_up_after_loss() != CatchUp::Undone;
+        let replays_mail =
+            others_rely && !entry.exited && entry.catch_up_after_loss() != CatchUp::Undone;
         let entry = Entry {
             owner,
             mail_replay: if replays_mail { MailReplay::Ordered } else { MailReplay::None },
@@ -454,7 +455,10 @@ impl Tally {
             (&mut self.undone, entry.catch_up == CatchUp::Undone),
             (&mut self.told_to_stop, entry.must_stop),
             (&mut self.replayable, entry.relies_on_replay()),
-            (&mut self.remaking, entry.relies_on_replay() && entry.mail_replay == MailReplay::Ordered),
+            (
+                &mut self.remaking,
+                entry.relies_on_replay() && entry.mail_replay == MailReplay::Ordered,
+            ),
             (&mut self.replaying_mail, entry.mail_replay != MailReplay::None),
             (&mut self.awaited, entry.is_awaited()),
             (&mut self.unplaced, living && entry.owner.is_none() && !entry.is_suspended()),

@@ -219,7 +219,8 @@ impl ThreadIo {
     /// Obeys [`Stop::AfterMail`](crate::wire::worker::Stop::AfterMail).
     pub fn replay_mail(&mut self, fx: &mut Effects) {
         fx.wake = true;
-        self.results.stop_at_changes = Some(if self.life.is_silent() { 0 } else { self.shown_changes() });
+        self.results.stop_at_changes =
+            Some(if self.life.is_silent() { 0 } else { self.shown_changes() });
         self.results.replays_mail = true;
         if self.is_stopped() {
             self.resending = Resending::Begun;
@@ -232,7 +233,8 @@ impl ThreadIo {
 
     /// Says once that the stop which was put off is due.
     pub fn take_due_stop(&mut self, fx: &mut Effects) -> bool {
-        let is_due = self.results.stop_at_changes.take_if(|it| *it <= self.results.changes).is_some();
+        let is_due =
+            self.results.stop_at_changes.take_if(|it| *it <= self.results.changes).is_some();
         if is_due && self.results.replays_mail {
             fx.events.push(Event::FilesRemade);
         }

@@ -80,7 +80,9 @@ pub enum VolumeOp {
     FindRoom {
         wanted_bytes: u64,
     },
-    ReturnRoom { kept_bytes: u64 },
+    ReturnRoom {
+        kept_bytes: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

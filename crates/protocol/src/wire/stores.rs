@@ -76,6 +76,8 @@ pub enum StoreReply {
     Done,
     /// No replica that was named gave a chunk, so look for it anew.
     NoChunk,
+    /// Another task has published under the name meanwhile. The upload is closed.
+    NameTaken,
 }
 
 /// Where some of a file's bytes are.

@@ -247,7 +247,7 @@ impl Thread {
             self.free_blocks(file, 0, fx)?;
             self.io.note_changed_file();
             let removed = self.state.process.tree.contents.remove(&file);
- self.return_storage(removed.map_or(0, |it| it.len), fx);
+            self.return_storage(removed.map_or(0, |it| it.len), fx);
             self.system.additions.holes.0.remove(&file);
         } else if let Node::Object(id) = *node {
             self.free_object(id)?;

@@ -64,7 +64,8 @@ impl Thread {
         let is_stored = self.system.chunks.as_ref().is_some_and(|it| it.cache.has_stored(file));
         let bytes = with_overhead(self.delivery_bytes() + more_bytes);
         let assumed_bytes = (first_free_bytes / 2).saturating_sub(self.io.output_bytes());
-        let unasked_bytes = assumed_bytes.min(first_free_bytes / UNASKED_DIVISOR.max(2 * self.io.ranks()));
+        let unasked_bytes =
+            assumed_bytes.min(first_free_bytes / UNASKED_DIVISOR.max(2 * self.io.ranks()));
         if bytes > unasked_bytes && !is_stored && self.files_to_deliver().any(|it| it == file) {
             let free_bytes = self.ask_for_free_storage(bytes, fx)?;
             if bytes > free_bytes {

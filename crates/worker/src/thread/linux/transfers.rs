@@ -370,8 +370,8 @@ impl Thread {
         self.contents(file).len = len;
         self.guard_past_end(file, old_len);
         if len < old_len {
- self.return_storage(old_len - len, fx);
-}
+            self.return_storage(old_len - len, fx);
+        }
         self.io.note_changed_file();
         Ok(())
     }

@@ -305,7 +305,10 @@ impl Rig {
             }
             Event::ShowsFiles { .. } => Vec::new(),
             Event::Chunks(_) => panic!("these programs write no large file"),
-            Event::Stopped { .. } | Event::CaughtUp { .. } | Event::ReplayWaits | Event::FilesRemade => {
+            Event::Stopped { .. }
+            | Event::CaughtUp { .. }
+            | Event::ReplayWaits
+            | Event::FilesRemade => {
                 panic!("no thread is stopped here")
             }
             Event::Need(Need::Files) => vec![Command::FilesRecorded],
