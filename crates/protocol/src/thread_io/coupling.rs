@@ -261,9 +261,10 @@ impl ThreadIo {
         coupling.map_or(self.log.is_safe(point), |it| it.is_stable(point))
     }
 
-    /// Whether a message that depends on this much log may leave.
+    /// Whether a message that depends on this much log may leave. After the stop, no copy can log anything else.
     pub(super) fn may_send(&self, log_offset: u64) -> bool {
-        self.mode() == Mode::Job || self.log.is_safe(log_offset)
+        let is_after_stop = self.replays_mail() || self.results.stop_at_changes.is_some();
+        self.mode() == Mode::Job || is_after_stop || self.log.is_safe(log_offset)
     }
 
     /// Whether all that leaves the job must wait for a first checkpoint since a restore.

@@ -225,6 +225,7 @@ impl ThreadIo {
         if self.is_stopped() {
             self.resending = Resending::Begun;
         }
+        self.step(fx, |_, _| {});
     }
 
     pub fn replays_mail(&self) -> bool {
