@@ -10,4 +10,4 @@
 
 **Test.** `tests/cases/promises/failed-store-skips-the-last-checkpoint.py`.
 
-**Cost.** Such a job can take 20 s longer to fail. A checkpoint that takes longer is still skipped.
+**Cost.** Such a job can take 20 s longer to fail. [A slower checkpoint](failed-store-skips-a-slow-checkpoint.md) was dealt with later.

@@ -1,5 +1,7 @@
 #!/usr/bin/env python3
 """A job has written a file when its input changes in its store, which fails it. Its node restarts while the file is delivered, and it must still arrive."""
+import os
+import subprocess
 from pathlib import Path
 
 from held_disks import HOLD, start, with_held_disks
@@ -11,7 +13,12 @@ store = SCRATCH / "store"
 store.mkdir()
 with (store / "input").open("wb") as file:
     file.truncate(200 << 30)
-with with_held_disks() as cluster:
+cluster = with_held_disks()
+if os.environ.get("SLOW_DISKS"):
+    subprocess.run(["gcc", "-shared", "-fPIC", "-O2", Path(__file__).with_name("slow-checkpoints.c"), "-o", SCRATCH / "slow.so"], check=True)
+    for node in cluster.nodes:
+        cluster.env[node] = {"LD_PRELOAD": str(SCRATCH / "slow.so"), "HOLD": str(HOLD["head0"])}
+with cluster:
     cluster.call("tenant", "set", "default", "--stores", store.as_uri())
     job, owner, _ = start(cluster, build(SCRATCH / "reader.c"), "never", "--input", (store / "input").as_uri())
     HOLD["head0"].touch()

@@ -26,7 +26,8 @@ pub(super) struct Stops {
     quiet_for: BTreeMap<JobId, Duration>,
     /// The node on which a job's threads are to make way for a lost one.
     making_way: BTreeMap<JobId, NodeId>,
-    store_failed_at: BTreeMap<JobId, Duration>,
+    /// With the job's count of recoveries then.
+    store_failed_at: BTreeMap<JobId, (Duration, u64)>,
     ticked_at: Duration,
 }
 
@@ -83,9 +84,17 @@ impl State {
 
     /// Nodes repeat this for as long as a thread waits for the store.
     pub(super) fn stop_for_store(&mut self, job: JobId, outcome: Outcome) {
-        let failed_at = *self.stopping.store_failed_at.entry(job).or_insert(self.now);
-        let event =
-            if self.now < failed_at + CATCH_UP_WITHOUT_STORE { Event::Stop } else { Event::Abort };
+        let recoveries = self.directory.tally(job).unwrap_or_default().recoveries;
+        let (failed_at, recoveries_then) =
+            *self.stopping.store_failed_at.entry(job).or_insert((self.now, recoveries));
+        // A checkpoint that the store itself holds up ends in a recovery.
+        let is_being_saved =
+            recoveries == recoveries_then && self.directory.is_last_checkpoint_coming(job);
+        let event = if is_being_saved || self.now < failed_at + CATCH_UP_WITHOUT_STORE {
+            Event::Stop
+        } else {
+            Event::Abort
+        };
         self.step_ending(job, &event(outcome));
     }
 

@@ -89,6 +89,17 @@ impl Directory {
         self.step_ending(job, &Event::Silence { is_output_coming });
     }
 
+    /// Whether some thread has files that only lack their checkpoint, and nothing obstructs that.
+    pub fn is_last_checkpoint_coming(&self, job: JobId) -> bool {
+        let Some(threads) = self.jobs.get(&job) else { return false };
+        threads.common_obstacle().is_none()
+            && threads.entries.iter().any(|(thread, it)| {
+                it.is_catching_up()
+                    && it.catch_up == (CatchUp::Done { is_safe: false })
+                    && !threads.obstacles.contains_key(thread)
+            })
+    }
+
     /// The lost threads that the job's end waits for and that have found no room, with what each needs.
     pub fn awaited_unhoused(&self, job: JobId) -> impl Iterator<Item = (ThreadKey, u64)> {
         let threads = self.jobs.get(&job).filter(|threads| threads.tally.catching_up > 0);
