@@ -10,4 +10,4 @@
 
 **Test.** `tests/cases/connectors/publishing-drops-empty-folders-and-times.py`.
 
-**Cost.** A new request on the wire. S3 keeps neither. Links are still left out, with a notice (`publishing-drops-links.py`): a link can carry no attribute that names its task, and a new leader does not know what name its target got. That was not tried.
+**Cost.** A new request on the wire. S3 gets neither (`s3-gets-no-empty-folders-or-times.py`), and no fix for that was tried.

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-"""A job publishes `model-7` and a link `best` to it in a shared folder. It succeeds, with a notice, and the link is not there."""
-# Expected to fail.
+"""A job publishes `model-7` and a link `best` to it in a shared folder. Both names must give the file."""
 from connector_rig import CONTROL, SHARED, allowing, contents
 
 # isort: split

@@ -3,6 +3,7 @@
 //! A job's output is a row of segments, one for each leader that took some. Each frame holds a
 //! [`Record`]. An offset counts bytes across the whole row, so it survives a failover.
 
+mod links;
 mod listings;
 mod pieces;
 mod reader;

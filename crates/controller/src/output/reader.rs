@@ -53,6 +53,13 @@ enum Other {
     Link(Vec<u8>),
 }
 
+impl Other {
+    fn link(&self) -> Option<&str> {
+        let Self::Link(target) = self else { return None };
+        str::from_utf8(target.strip_suffix(&[0])?).ok()
+    }
+}
+
 #[derive(Clone, Default)]
 pub struct File {
     pub bytes: u64,
@@ -163,6 +170,23 @@ impl Files {
             .take_while(move |((author, _), _)| author.0 == task)
             .filter(|(_, file)| file.is_whole());
         whole.map(|((author, name), file)| (author.1.0, name.as_str(), file))
+    }
+
+    /// The same, and then the links that lead to one of those, each with that file and its name.
+    pub fn to_publish(
+        &self,
+        task: Option<u32>,
+    ) -> impl Iterator<Item = (u64, &str, (&str, &File))> {
+        let threads = self.others.range((task, ThreadId(0))..=(task, ThreadId(u64::MAX)));
+        let links = threads.flat_map(move |(&author, left)| {
+            left.keys().filter_map(move |name| {
+                let end = super::links::follow(name, |path| left.get(path)?.link())?;
+                let ((_, end), file) =
+                    self.files.get_key_value(&(author, end)).filter(|it| it.1.is_whole())?;
+                (end != name).then_some((author.1.0, name.as_str(), (end.as_str(), file)))
+            })
+        });
+        self.of_task(task).map(|(thread, name, file)| (thread, name, (name, file))).chain(links)
     }
 
     pub fn list(&self) -> Vec<OutputFile> {

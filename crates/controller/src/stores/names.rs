@@ -37,7 +37,7 @@ impl Files {
             let choose = |((_, name, _), author): (_, String)| {
                 Some(taken.choose(name, &author, |_| false)?.join("/"))
             };
-            let files = self.of_task(task).zip(self.authors(task, predates_marks));
+            let files = self.to_publish(task).zip(self.authors(task, predates_marks));
             chosen.insert(task, files.map(choose).collect());
         }
         self.published = PublishedNames { taken, chosen };
@@ -48,7 +48,7 @@ impl Files {
     /// in the next run.
     pub fn authors(&self, task: Option<u32>, predates_marks: bool) -> impl Iterator<Item = String> {
         let mut seen = BTreeSet::new();
-        self.of_task(task).map(move |(thread, name, _)| {
+        self.to_publish(task).map(move |(thread, name, _)| {
             let is_first = task.is_some() && !predates_marks && seen.insert(name);
             author(task, if is_first { 0 } else { thread })
         })
@@ -261,8 +261,8 @@ impl Publisher<'_> {
                 Err(_) => continue,
             };
             let has_it = |&task: &u32| {
-                files.of_task(Some(task)).any(|it| {
-                    it.1.trim_start_matches("./") == name && it.2.may_have_time(modified_at)
+                files.to_publish(Some(task)).any(|it| {
+                    it.1.trim_start_matches("./") == name && it.2.1.may_have_time(modified_at)
                 })
             };
             for task in tasks.into_iter().filter(has_it) {

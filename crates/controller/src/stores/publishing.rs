@@ -148,11 +148,12 @@ impl Publisher<'_> {
         let names = listing.published_names(&earlier, task, predates_marks);
         let leads_out =
             |name: &str| StoreError::Refused(format!("the name {name:?} leads out of the folder"));
-        let files = listing.of_task(task).zip(names).zip(listing.authors(task, predates_marks));
-        let files = files.map(|(((thread, given, file), name), author)| {
+        let files = listing.to_publish(task).zip(names).zip(listing.authors(task, predates_marks));
+        let files = files.map(|(((thread, given, (real_name, file)), name), author)| {
             let among_tasks = name.ok_or_else(|| leads_out(given))?;
             file.check_size(given).map_err(StoreError::Refused)?;
-            let about = listing.describe((task, ThreadId(thread)), given, file);
+            let describe = |name| listing.describe((task, ThreadId(thread)), name, file);
+            let about = OutputFile { mode: describe(real_name).mode, ..describe(given) };
             Ok((
                 Wish { author, is_folder: false, own: given.into(), among_tasks },
                 (about, file.clone()),

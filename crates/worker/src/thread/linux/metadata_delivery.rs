@@ -32,7 +32,7 @@ impl Thread {
             if !self.behaves_as(Behaviour::V3) {
                 Some(format!("symbolic links, such as {name:?}, are not delivered"))
             } else if self.program.job.spec.publishes {
-                Some(format!("symbolic links, such as {name:?}, are not published; `tidewater fetch` gets them"))
+                Some(format!("symbolic links, such as {name:?}, are published as copies, and only if they lead to a file that the thread wrote; `tidewater fetch` gets them as links"))
             } else {
                 None
             }
