@@ -12,4 +12,4 @@
 
 **Cost.** Output has a new kind of record, and a listing keeps the index of voided files.
 
-**What is left.** If the nameless file was not yet stored at the checkpoint, the thread cannot vouch for it, and `fetch` fails as before.
+A nameless file that [was not yet stored](voided-delivery-has-an-unstored-file.md) was dealt with later.

@@ -22,19 +22,27 @@ def let_a_little_through(cluster):
     HOLD.touch()
 
 
-def check_old_delivery(*earlier_files):
+def check_old_delivery(*earlier_files, is_any_stored=True):
     FIRST.prepare() or rig.skip(FIRST.no_history)
     rig.BIN = FIRST.binary
     cluster, shim = Cluster(nodes=2), SCRATCH / "held-output.so"
     subprocess.run(["gcc", "-shared", "-fPIC", "-O2", HERE.parent / "promises/held-output.c", "-o", shim], check=True)
     for name, held in [("head0", "head0/output/"), ("node1", "chains/heap")]:
         cluster.env[name] = {"LD_PRELOAD": str(shim), "HOLD": str(HOLD), "HELD": held}
+    source = (HERE / "results.c").read_text()
+    # A delivery begins only once all that was printed is stored.
+    (SCRATCH / "results.c").write_text(source if is_any_stored else source.replace('puts("on"), ', ""))
     with cluster:
-        job = cluster.detach("--checkpoint-every", "2s", build(HERE / "results.c"), "--", *earlier_files)
+        job = cluster.detach("--checkpoint-every", "2s", build(SCRATCH / "results.c"), "--", *earlier_files)
         until(lambda: "written" in cluster.call("logs", job)[1], 120) or cannot_tell("the job did not start")
         cluster.call("move", job, "--to", "node0")
+        if not is_any_stored:
+            HOLD.touch()
         cancel = subprocess.Popen([rig.BIN, "cancel", job], env={"TIDEWATER_CONFIG": str(cluster.config)}, stderr=subprocess.DEVNULL)
-        let_a_little_through(cluster)
+        if is_any_stored:
+            let_a_little_through(cluster)
+        else:
+            time.sleep(5)
         cancel.kill()
         time.sleep(5)
         cluster.kill("node0")

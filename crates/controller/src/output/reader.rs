@@ -12,7 +12,7 @@ use tidewater_model::api::OutputFile;
 use tidewater_model::units::Size;
 use tidewater_model::{ThreadId, stored};
 use tidewater_protocol::chunks::LARGEST_FILE_BYTES;
-use tidewater_protocol::wire::control::Stream;
+use tidewater_protocol::wire::control::{Mark, Stream};
 
 pub struct Reader {
     store: Arc<Store>,
@@ -65,7 +65,9 @@ pub struct File {
     pub bytes: u64,
     /// The offset of each of its records.
     pub records: Vec<u64>,
-    /// Those of them that name chunks.
+    /// In a stopped thread's delivery, where each record of bytes begins: in its output, and in the file.
+    starts: Vec<(u64, u64)>,
+    /// The records that name chunks.
     pub span_records: Vec<u64>,
     spans: SpanDecoder,
     /// Its length, if that was told ahead.
@@ -76,6 +78,17 @@ pub struct File {
 impl File {
     pub fn is_whole(&self) -> bool {
         self.bytes >= self.whole_bytes
+    }
+
+    /// As it was when its thread's output had got so far. No job that may ask for this has chunks.
+    fn up_to(&self, end: u64) -> Self {
+        let (mut file, kept) = (self.clone(), self.starts.partition_point(|it| it.0 < end));
+        if let Some(&(_, bytes)) = self.starts.get(kept).filter(|_| self.span_records.is_empty()) {
+            file.bytes = bytes;
+            file.records.truncate(kept);
+            file.starts.truncate(kept);
+        }
+        file
     }
 
     /// Whether a published copy of it could bear this second of Unix time.
@@ -282,6 +295,9 @@ impl Files {
                 }
                 if let Stream::File(name) = chunk.stream {
                     let file = self.files.entry((author, name)).or_default();
+                    if self.deliveries.contains_key(&author) {
+                        file.starts.push((chunk.offset, file.bytes));
+                    }
                     file.bytes += chunk.bytes.len() as u64;
                     file.records.push(offset);
                 } else if let Stream::Spans(name) = chunk.stream {
@@ -318,9 +334,11 @@ impl Files {
                         self.memory_bytes += size_of::<((Author, u64), Delivery)>();
                         self.voided.insert((author, earlier), Delivery { files, modes });
                     }
-                } else if let Stream::Kept(before, delivery) = chunk.stream {
-                    let kept = self.voided.entry((author, delivery)).or_default();
-                    self.files.extend(kept.files.iter().filter(|it| it.0.1 < before).cloned());
+                } else if let Stream::Kept(end) = chunk.stream {
+                    let kept =
+                        self.voided.entry((author, Mark::start_of_delivery(end))).or_default();
+                    self.files
+                        .extend(kept.files.iter().map(|(key, it)| (key.clone(), it.up_to(end))));
                     self.modes.insert(author, kept.modes.clone());
                 }
             }

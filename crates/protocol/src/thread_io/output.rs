@@ -102,10 +102,16 @@ impl Output {
             .contains(&self.written)
     }
 
-    /// Where this delivery began, if all of it is stored up to the file of this name.
-    pub fn delivery_stored_up_to(&self, name: &str) -> Option<u64> {
-        let is_its = |stream: &Stream| matches!(stream, Stream::File(it) | Stream::Mode(it, _) if it == name);
-        self.stretches.iter().all(|it| is_its(&it.1)).then(|| Mark::start_of_delivery(self.written))
+    /// Carries on an `earlier` delivery: what is stored of that is kept, and the rest is written again.
+    pub fn carry_on(&mut self, mut earlier: Self, now: Duration) {
+        let mut at = earlier.stored.offset;
+        self.write(&Stream::Kept(at), &[0], 0, now);
+        for (end, stream) in earlier.stretches {
+            let bytes = earlier.unstored.split_to((end - std::mem::replace(&mut at, end)) as usize);
+            if stream != Stream::Restart {
+                self.write(&stream, &bytes, 0, now);
+            }
+        }
     }
 
     pub fn hash(&self) -> u32 {

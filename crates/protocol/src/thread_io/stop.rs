@@ -109,12 +109,13 @@ impl ThreadIo {
         Poll::Ready(())
     }
 
-    /// Begins a delivery anew from the file of this name, if those before it are stored. Says whether it has.
-    pub fn restart_files_from(&mut self, name: String, fx: &Effects) -> bool {
-        let Some(delivery) = self.output.delivery_stored_up_to(&name) else { return false };
-        self.restart_files(fx);
-        self.output.write(&Stream::Kept(name, delivery), &[0], 0, fx.now);
-        true
+    /// Goes on with a delivery under this copy's epoch, since another copy may have voided it.
+    pub fn renew_delivery(&mut self, fx: &Effects) {
+        if !self.output.is_voided() {
+            let earlier = std::mem::take(&mut self.output);
+            self.restart_files(fx);
+            self.output.carry_on(earlier, fx.now);
+        }
     }
 
     fn restart_files(&mut self, fx: &Effects) {

@@ -5,7 +5,7 @@
 
 use super::Modes;
 use super::names::Names;
-use super::tree::{Node, delivered_name};
+use super::tree::Node;
 use crate::thread::{Next, Thread};
 use std::mem::swap;
 use tidewater_protocol::thread_io::Effects;
@@ -32,8 +32,8 @@ impl Thread {
         self.state.next = Next::Deliver;
     }
 
-    /// 7a560f1 captured threads in mid-delivery. Such a one begins again too, but without the files
-    /// that have left, whose names it has lost. The controllers keep those from its earlier delivery.
+    /// 7a560f1 captured threads in mid-delivery. Such a one begins again too, unless files have
+    /// left, whose names it has lost. Then the controllers keep what it had delivered.
     pub fn rewind_old_delivery(&mut self, fx: &Effects) {
         if !matches!(self.state.next, Next::Deliver) {
             return;
@@ -42,11 +42,8 @@ impl Thread {
         let names = tree.made.values().filter(|node| matches!(node, Node::Written(_))).count();
         if names == tree.contents.values().filter(|it| it.named).count() {
             (tree.handed_over_bytes, self.state.next) = (0, Next::Stop);
-        } else if let Some(path) = tree.made.first_key_value().map(|it| it.0)
-            && let Some(name) = delivered_name(path, &self.program.files.inputs)
-            && self.io.restart_files_from(name, fx)
-        {
-            (tree.handed_over_bytes, self.modes.is_handed_over) = (0, false);
+        } else {
+            self.io.renew_delivery(fx);
         }
     }
 
