@@ -29,6 +29,8 @@ def check_old_delivery(*earlier_files, is_any_stored=True):
     subprocess.run(["gcc", "-shared", "-fPIC", "-O2", HERE.parent / "promises/held-output.c", "-o", shim], check=True)
     for name, held in [("head0", "head0/output/"), ("node1", "chains/heap")]:
         cluster.env[name] = {"LD_PRELOAD": str(shim), "HOLD": str(HOLD), "HELD": held}
+    disk_hold = HOLD if is_any_stored else SCRATCH / "disk-hold"
+    cluster.env["node1"]["HOLD"] = str(disk_hold)
     source = (HERE / "results.c").read_text()
     # A delivery begins only once all that was printed is stored.
     (SCRATCH / "results.c").write_text(source if is_any_stored else source.replace('puts("on"), ', ""))
@@ -42,13 +44,15 @@ def check_old_delivery(*earlier_files, is_any_stored=True):
         if is_any_stored:
             let_a_little_through(cluster)
         else:
-            time.sleep(5)
+            until(lambda: "yet to deliver" in cluster.call("jobs")[1], 120) or cannot_tell("no delivery began")
+            disk_hold.touch()
         cancel.kill()
         time.sleep(5)
         cluster.kill("node0")
         let_a_little_through(cluster)
         cluster.kill("node1", "head0")
         HOLD.unlink()
+        disk_hold.unlink(missing_ok=True)
         rig.BIN = NEW
         for command in cluster.commands.values():
             command[0] = NEW
