@@ -85,6 +85,9 @@ impl State {
             &VolumeOp::ReturnRoom { kept_bytes } => {
                 let reserved = &mut self.reservation(writer).for_results;
                 *reserved = kept_bytes.min(*reserved);
+                if self.volumes.may_have_garbage(writer) {
+                    self.outdate_sweep(tenant);
+                }
                 VolumeReply::Done
             }
             VolumeOp::DescribeCut => VolumeReply::Cut {

@@ -17,7 +17,7 @@ pub enum ChunkEvent {
     /// How much more may it store? If that is less than is wanted, garbage is released first.
     /// If it is enough, [some](crate::chunks::reserved_bytes) is kept for the thread.
     FindRoom { wanted_bytes: u64 },
-    /// Keep no more than this. It has no answer.
+    /// The thread has deleted something, so keep no more than this, and expect garbage. It has no answer.
     ReturnRoom { kept_bytes: u64 },
 }
 

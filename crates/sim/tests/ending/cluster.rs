@@ -165,6 +165,9 @@ impl Node {
         }
         while let Some((guest, _)) = &mut self.guest {
             guest.news(durable).into_iter().for_each(|files| self.agent.on_caught_up(files));
+            if guest.stop == Some(Stop::AfterMail) && !guest.is_behind() {
+                self.agent.on_files_remade();
+            }
             let saving = || Saving { obstacle, is_committed: true };
             let Duties { tell, ops } = self.agent.duties(&self.entry, saving);
             guest.stop = tell.or(guest.stop);

@@ -38,7 +38,9 @@ impl Guest {
     /// Once its job is ending, that waits for a checkpoint.
     pub fn print(&mut self, durable: &Durable) {
         let is_saved = self.changes <= durable.checkpointed;
-        if self.stop.is_none() || (is_saved && !self.is_stopped()) {
+        if self.stop.is_none()
+            || (is_saved && !self.is_stopped() && self.stop != Some(Stop::AfterMail))
+        {
             self.marked = self.marked.max(self.changes);
         }
     }
@@ -55,6 +57,7 @@ impl Guest {
     pub fn news(&mut self, durable: &Durable) -> Option<FileState> {
         let is_shown_saved = self.marked <= durable.checkpointed;
         let files = match self.stop? {
+            Stop::AfterMail => return None,
             Stop::Soon | Stop::AfterReplay if self.is_behind() => return None,
             Stop::Now { .. } | Stop::AfterReplay if is_shown_saved => FileState::ShownSaved,
             Stop::Now { .. } | Stop::AfterReplay => {

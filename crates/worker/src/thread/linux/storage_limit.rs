@@ -90,14 +90,16 @@ impl Thread {
     pub(super) fn return_storage(&mut self, freed_bytes: u64, fx: &mut Effects) {
         let limit = &mut self.system.additions.storage_limit;
         limit.freed_bytes = limit.freed_bytes.saturating_add(freed_bytes);
-        if limit.reserved_bytes == 0 || limit.freed_bytes < limit.reserved_bytes / 8 {
-            return;
+        let (before, mut kept_bytes) = (limit.reserved_bytes, limit.reserved_bytes);
+        if before > 0 && limit.freed_bytes >= before / 8 {
+            kept_bytes = before.min(with_overhead(self.delivery_bytes()));
+            let limit = &mut self.system.additions.storage_limit;
+            (limit.reserved_bytes, limit.unchecked_bytes, limit.freed_bytes) = (kept_bytes, 0, 0);
         }
-        let kept_bytes = with_overhead(self.delivery_bytes());
-        let limit = &mut self.system.additions.storage_limit;
-        limit.freed_bytes = 0;
-        if kept_bytes < limit.reserved_bytes {
-            (limit.reserved_bytes, limit.unchecked_bytes) = (kept_bytes, 0);
+        let may_leave_garbage = freed_bytes >= CHUNK_BYTES
+            && self.system.chunks.is_some()
+            && self.program.job.storage_bytes.is_some();
+        if kept_bytes < before || may_leave_garbage {
             fx.events.push(Event::Chunks(ChunkEvent::ReturnRoom { kept_bytes }));
         }
     }
