@@ -45,7 +45,9 @@ thread's current step, which was weak: a replay skips its sleeps, and can catch 
 each stint keeps the step at which it began. The state that was saved must also be the one that the job's
 output goes on from.
 
-Addresses are handed out lowest first. So each job ends by spawning a crowd, whose addresses must leave no gap.
+Addresses were once handed out lowest first, so each job ended by spawning a crowd, whose addresses had to leave no gap. Now that homes
+are scattered, the crowd only shows that they are distinct. The directory checks that each reserved address has an entry. That misses an entry that
+outlives its thread, so some jobs stay after their joins, until the cluster lists no child as living.
 
 ## Seeing shares
 

@@ -157,6 +157,7 @@ impl State {
             time_limit_s: submission.terms.time_limit.map(|it| it.as_secs_f64()),
             cpu_seconds: meter.cpu.as_secs_f64(),
             peak_memory_bytes: meter.peak_bytes,
+            address_bytes: self.directory.address_bytes(id),
         }
     }
 

@@ -61,7 +61,13 @@ pub fn await_repair(campaign: &Campaign, damaged: &[Damage]) -> Result<bool> {
         stuck
             .map(|(id, job)| format!("{id} goes on from {:?}: {:?}", job.lines, client.threads(id)))
     };
-    if !wait(audit, nodes_are_up)? || !wait(audit, work_goes_on)? {
+    // A talker that stays is cancelled as soon as none of its children lives.
+    let no_ghost_lives = || {
+        let mut done = before.iter().filter(|(_, job)| job.has_said_all());
+        let (id, _) = done.find(|(id, _)| audit.jobs.lock().contains_key(id))?;
+        Some(format!("{id} ends, with none of its joined children alive: {:?}", client.threads(id)))
+    };
+    if !wait(audit, nodes_are_up)? || !wait(audit, work_goes_on)? || !wait(audit, no_ghost_lives)? {
         return Ok(false);
     }
     for damage in

@@ -10,7 +10,7 @@ use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 use std::thread::ScopedJoinHandle;
 use std::{collections::BTreeMap, path::PathBuf, thread, time::Duration};
 use tidewater_client::{Client, Error, Launch};
-use tidewater_model::api::{JobState, Submit, TenantChange};
+use tidewater_model::api::{JobState, Submit, TenantChange, ThreadInfo, ThreadPhase};
 use tidewater_model::{JobId, Recovery};
 
 /// Each tenant that only spins, with its weight.
@@ -21,6 +21,8 @@ pub const TALKERS: [&str; 3] = ["ash", "birch", "cedar"];
 pub const TALKER_WEIGHT: f64 = 6.0;
 /// Some jobs are over in a moment, and some outlast many faults.
 pub const TALKER_STEPS: [u64; 4] = [10, 60, 200, 400];
+/// Talkers that stay are numbered from here, clear of their tenant's others.
+const FIRST_STAYER: u64 = 1_000_000;
 const GREEDY: &str = "greedy";
 const GREEDY_QUOTA: u64 = 8;
 const POLL: Duration = Duration::from_millis(200);
@@ -34,9 +36,16 @@ pub struct Job {
     pub beacons: BTreeMap<u64, u64>,
     /// How many lines each rank has printed, until it is done.
     pub lines: BTreeMap<u64, u64>,
+    /// How many more children have been announced than have printed their line.
+    unheard_children: i64,
 }
 
 impl Job {
+    pub fn has_said_all(&self) -> bool {
+        let done = self.lines.values().filter(|&&count| count == u64::MAX).count();
+        done as u64 == self.ranks && self.unheard_children == 0
+    }
+
     pub fn spinning_tenant(&self) -> Option<&str> {
         if let Role::Spinner { tenant, .. } = &self.role { Some(tenant) } else { None }
     }
@@ -82,27 +91,53 @@ impl<'a> Clients<'a> {
             checkpoint_every_s: Some(5.0),
             ..named(&self.witness, tenant, 0)
         };
-        self.run(&submit, role, |_| self.audit.is_ending());
+        self.run(&submit, role, |_, _| self.audit.is_ending());
     }
 
     /// One job after another, numbered from `first`, each with one of these numbers of steps.
     pub fn talk(&self, tenant: &str, first: u64, steps: &[u64], mut rng: SmallRng) {
         for nth in (first..).take_while(|_| !self.audit.is_ending()) {
             let steps = steps.choose(&mut rng).expect("there are some");
-            let mode = match self.recovery {
-                Some(Recovery::Thread) => "talk",
-                Some(Recovery::Job) => "talk-childless",
-                None => "talk-in-step",
-            };
             let submit = Submit {
-                args: vec![mode.into(), steps.to_string()],
+                args: vec![self.talking_mode().into(), steps.to_string()],
                 recovery: self.recovery,
                 ranks: rng.random_range(2..=5),
                 checkpoint_every_s: Some(rng.random_range(0.5..8.0)),
                 ..named(&self.witness, tenant, nth)
             };
-            self.run(&submit, &Role::Talker, |_| false);
+            self.run(&submit, &Role::Talker, |_, _| false);
         }
+    }
+
+    /// Talkers that stay once they have joined all their children, until the cluster lists none of those as living.
+    /// A job's end would hide such a ghost.
+    pub fn talk_and_stay(&self, tenant: &str) {
+        for nth in (FIRST_STAYER..).take_while(|_| !self.audit.is_ending()) {
+            let submit = Submit {
+                args: [self.talking_mode(), "60", "stay"].map(String::from).into(),
+                recovery: self.recovery,
+                ranks: 2,
+                checkpoint_every_s: Some(3.0),
+                ..named(&self.witness, tenant, nth)
+            };
+            self.run(&submit, &Role::Talker, |id, job| {
+                job.has_said_all() && self.living_children(id).is_ok_and(|it| it.is_empty())
+            });
+        }
+    }
+
+    fn talking_mode(&self) -> &'static str {
+        match self.recovery {
+            Some(Recovery::Thread) => "talk",
+            Some(Recovery::Job) => "talk-childless",
+            None => "talk-in-step",
+        }
+    }
+
+    fn living_children(&self, id: JobId) -> Result<Vec<ThreadInfo>, Error> {
+        let mut threads = self.client().threads(id)?;
+        threads.retain(|it| it.rank.is_none() && it.state != ThreadPhase::Exited);
+        Ok(threads)
     }
 
     /// Jobs that spawn until they are refused, and some that ask for too much from the start.
@@ -114,7 +149,7 @@ impl<'a> Clients<'a> {
                 checkpoint_every_s: Some(2.0),
                 ..named(&self.greedy, GREEDY, nth)
             };
-            let is_sated = |job: &Job| job.lines.values().sum::<u64>() >= 2 * job.ranks;
+            let is_sated = |_, job: &Job| job.lines.values().sum::<u64>() >= 2 * job.ranks;
             self.run(&submit, &Role::Greedy { quota: GREEDY_QUOTA }, is_sated);
             thread::sleep(Duration::from_secs(1));
         }
@@ -198,17 +233,23 @@ impl<'a> Clients<'a> {
     }
 
     /// Submits twice at once, follows the job until it ends or has `served`, and submits again.
-    fn run(&self, submit: &Submit, role: &Role, served: impl Fn(&Job) -> bool) -> Option<()> {
+    fn run(
+        &self,
+        submit: &Submit,
+        role: &Role,
+        served: impl Fn(JobId, &Job) -> bool,
+    ) -> Option<()> {
         let id = thread::scope(|scope| {
             let twin = scope.spawn(|| self.submit(submit, role));
             self.submit(submit, role).or(twin.join().expect("submitting does not panic"))
         })?;
-        let (beacons, lines) = Default::default();
-        let mut job = Job { role: role.clone(), ranks: submit.ranks, beacons, lines };
+        let (beacons, lines, unheard_children) = Default::default();
+        let mut job =
+            Job { role: role.clone(), ranks: submit.ranks, beacons, lines, unheard_children };
         let (mut offset, mut cancelled) = (0, false);
         loop {
             self.audit.jobs.lock().insert(id, job.clone());
-            if !cancelled && served(&job) {
+            if !cancelled && served(id, &job) {
                 cancelled = self.insist(|client| client.cancel(id))?.is_ok();
             }
             let Ok(page) = self.insist(|client| client.log(id, offset, POLL))? else { break };
@@ -263,6 +304,8 @@ impl<'a> Clients<'a> {
 
 impl Job {
     fn hear(&mut self, thread: u64, text: &str) {
+        let count = |word| text.lines().filter(|line| line.starts_with(word)).count() as i64;
+        self.unheard_children += count("spawned ") - count("child ");
         for line in text.lines().filter(|_| thread < self.ranks) {
             let count = self.lines.entry(thread).or_default();
             *count = if line == "done" { u64::MAX } else { count.saturating_add(1) };

@@ -147,6 +147,7 @@ fn run(args: &Args) -> Result<PathBuf> {
         );
         tenants.extend([rng()].map(|rng| scope.spawn(move || clients.grab(rng))));
         tenants.push(scope.spawn(|| clients.queue()));
+        tenants.extend((!args.coupled).then(|| scope.spawn(|| clients.talk_and_stay(TALKERS[0]))));
         for rng in [rng(), rng(), rng()] {
             scope.spawn(move || clients.shuffle(rng));
         }

@@ -9,7 +9,7 @@ use tidewater_local::Cluster;
 const MIB: f64 = (1 << 20) as f64;
 
 /// Each gauge is a sum over the processes of one kind, or the largest if only one of them works.
-pub fn read(cluster: &Cluster, reach_bytes: u64) -> Vec<(Gauge, f64)> {
+pub fn read(cluster: &Cluster, address_bytes: u64) -> Vec<(Gauge, f64)> {
     let tier = |kind: &str, count| Vec::from_iter((0..count).map(|at| format!("{kind}-{at}")));
     let (nodes, controllers, etcd) = (tier("node", NODES), tier("controller", 3), tier("etcd", 3));
     let spared = || nodes.iter().filter(|name| !VICTIMS.contains(&name.as_str()));
@@ -45,7 +45,7 @@ pub fn read(cluster: &Cluster, reach_bytes: u64) -> Vec<(Gauge, f64)> {
         held("etcd: catalog MiB", 2.0, disk(&etcd, |path| path.ends_with("snap/db"))),
         // Its own log grows by whole files of this size.
         held("etcd: disk MiB", 64.0, disk(&etcd, |_| true)),
-        held("a job's addresses: reach MiB", 16.0, reach_bytes as f64 / MIB),
+        held("a job's addresses: MiB", 16.0, address_bytes as f64 / MIB),
         (
             Gauge { name: "logs: bytes a second", slack: 20.0, is_total: true },
             logs.sum::<u64>() as f64,

@@ -3,13 +3,15 @@
 
 use crate::places;
 use anyhow::{Context, Result, ensure};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
+use tidewater_address::home_class;
 use tidewater_client::{Client, Launch};
 use tidewater_local::build;
-use tidewater_model::api::{JobState, TenantChange};
-use tidewater_model::{EXTENT_SPACE, JobId};
+use tidewater_model::api::{JobInfo, JobState, TenantChange};
+use tidewater_model::{JobId, MIN_EXTENT_BYTES};
 
 const BORROWER_RANKS: u64 = 256;
 const SPIKE_RANKS: u64 = 256;
@@ -34,7 +36,8 @@ struct Spawner {
     job: JobId,
     offset: u64,
     births: u64,
-    reach_bytes: u64,
+    /// By the second of a cycle.
+    address_bytes: BTreeMap<u64, u64>,
     silent_s: u64,
 }
 
@@ -50,7 +53,8 @@ impl<'a> Load<'a> {
         }
         let mut load = Self { client, swarm, tree, started: Vec::new(), spawner: <_>::default() };
         load.swarm("borrower", BORROWER_RANKS, seconds)?;
-        load.spawner.job = load.submit("spawner", &nursery, SPAWNER_RANKS, "")?;
+        let until_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() + seconds;
+        load.spawner.job = load.submit("spawner", &nursery, SPAWNER_RANKS, &until_s.to_string())?;
         Ok(load)
     }
 
@@ -62,16 +66,18 @@ impl<'a> Load<'a> {
             let job = self.submit("brief", &self.tree, 2, "3 3")?;
             self.started.push((job, "rank 1 counted 40".into()));
         }
+        self.spawner.address_bytes.insert(second, self.client.job(self.spawner.job)?.address_bytes);
         self.hear_spawner()
     }
 
-    /// How far into its address space the spawner's newest threads lay.
-    pub fn reach_bytes(&self) -> u64 {
-        self.spawner.reach_bytes
+    /// The most addresses that the spawner has had reserved within the last cycle.
+    pub fn address_bytes(&self) -> u64 {
+        self.spawner.address_bytes.values().copied().max().unwrap_or(0)
     }
 
     /// Checks every answer, and says how much was done.
     pub fn finish(self) -> Result<String> {
+        self.await_addresses()?;
         self.client.cancel(self.spawner.job)?;
         let mut moves = 0;
         for (job, line) in &self.started {
@@ -83,6 +89,24 @@ impl<'a> Load<'a> {
         }
         let (jobs, births) = (self.started.len(), self.spawner.births);
         Ok(format!("{jobs} jobs gave right answers, through {moves} moves; {births} spawns."))
+    }
+
+    /// The spawner stops spawning as the soak ends, and must then be left with its ranks' addresses alone.
+    fn await_addresses(&self) -> Result<()> {
+        let began = Instant::now();
+        let homes_bytes = SPAWNER_RANKS * home_class(MIN_EXTENT_BYTES, SPAWNER_RANKS);
+        loop {
+            let JobInfo { address_bytes, threads, .. } = self.client.job(self.spawner.job)?;
+            if address_bytes == homes_bytes {
+                return Ok(());
+            }
+            ensure!(
+                began.elapsed() < PATIENCE,
+                "addresses have leaked: the spawner began with {homes_bytes} bytes, and is left \
+                 with {address_bytes} for {threads} threads"
+            );
+            std::thread::sleep(Duration::from_secs(1));
+        }
     }
 
     fn hear_spawner(&mut self) -> Result<()> {
@@ -97,9 +121,8 @@ impl<'a> Load<'a> {
         spawner.offset = page.next_offset;
         for record in page.records {
             for line in String::from_utf8_lossy(&record.bytes).lines() {
-                if let ["born", births, "highest", at] = Vec::from_iter(line.split(' '))[..] {
+                if let Some(births) = line.strip_prefix("born ") {
                     spawner.births += births.parse::<u64>()?;
-                    spawner.reach_bytes = at.parse::<u64>()?.saturating_sub(EXTENT_SPACE.start);
                 }
             }
         }

@@ -54,7 +54,7 @@ pub fn main(args: Args) -> Result<()> {
         strike(&cluster, cycle as usize, within)?;
         let died = cluster.take_exits();
         ensure!(died.is_empty(), "{died:?} ended unasked; see {}", results.display());
-        for (gauge, value) in gauges::read(&cluster, load.reach_bytes()) {
+        for (gauge, value) in gauges::read(&cluster, load.address_bytes()) {
             writeln!(table, "{second},{},{value}", gauge.name)?;
             samples.entry(gauge.name).or_insert((gauge, Vec::new())).1.push(value);
         }

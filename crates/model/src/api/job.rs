@@ -139,6 +139,9 @@ pub struct JobInfo {
     /// The most that its threads were charged at once. For an array, that of its largest task.
     #[serde(default)]
     pub peak_memory_bytes: u64,
+    /// How much of its address space is reserved. It is 0 for an array, since each task has its own.
+    #[serde(default)]
+    pub address_bytes: u64,
 }
 
 impl JobInfo {

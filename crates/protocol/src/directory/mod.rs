@@ -314,6 +314,11 @@ impl Directory {
         self.jobs.get(&job).map(|threads| threads.tally)
     }
 
+    /// How much of the job's address space is reserved.
+    pub fn address_bytes(&self, job: JobId) -> u64 {
+        self.jobs.get(&job).map_or(0, |threads| threads.addresses.reserved_bytes())
+    }
+
     pub fn locate(&self, key: ThreadKey) -> Location {
         match self.entry(key) {
             Some(Entry { owner: Some(seat), epoch, .. }) => Location::At(seat.node, *epoch),

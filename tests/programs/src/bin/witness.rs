@@ -1,6 +1,7 @@
 //! `witness talk STEPS` or `witness spin`: the load of `cargo xtask faults`, which judges it.
 //! `witness talk-childless STEPS` never spawns, as a job that recovers as a whole cannot.
 //! `witness talk-in-step STEPS` also waits for its neighbour in each step, and spawns only in the last quarter.
+//! With `stay` after its steps, a talker spawns more often, and rank 0 never exits.
 //! `witness task` prints `began INDEX VALUE`, sleeps, and prints `ended INDEX VALUE`. Each birth draws another value.
 //!
 //! Every other rank keeps a [`Beacon`] for the harness to read from outside, and first prints
@@ -123,7 +124,7 @@ impl Talker {
         while let Some((from, bytes)) = tidewater::recv_timeout(Duration::from_millis(10)) {
             self.take(from, &bytes);
         }
-        if (dice >> 8).is_multiple_of(24) && may_spawn(step) {
+        if (dice >> 8).is_multiple_of(if stays() { 4 } else { 24 }) && may_spawn(step) {
             self.join();
             let child = tidewater::spawn(child, dice).unwrap();
             println!("spawned {} {dice}", child.id().as_u64());
@@ -227,6 +228,9 @@ impl Talker {
             println!("filed {}", self.state);
         }
         println!("done");
+        while rank() == 0 && stays() {
+            std::thread::sleep(Duration::from_secs(1));
+        }
     }
 }
 
@@ -247,6 +251,10 @@ fn spin() -> ! {
 
 fn mode() -> String {
     std::env::args().nth(1).unwrap()
+}
+
+fn stays() -> bool {
+    std::env::args().nth(3).is_some_and(|word| word == "stay")
 }
 
 fn may_spawn(step: u64) -> bool {
@@ -279,7 +287,7 @@ fn probe((): ()) -> u64 {
 }
 
 /// Threads that live at one time must have homes of their own, whatever the job has been through.
-/// The directory itself checks that none has leaked.
+/// The directory itself checks that each reserved address has a thread, and the harness that no joined thread lives on.
 fn survey_homes(ranks: &[u64]) {
     let probes = Vec::from_iter((0..2 * size()).map(|_| tidewater::spawn(probe, ()).unwrap()));
     probes.iter().for_each(|probe| drop(tidewater::recv_from(probe.id())));
