@@ -3,7 +3,9 @@
 //! A second name opens its input, but a walk of the job's folder must find that only once. So there it is
 //! listed only inside a folder that is itself nothing but a second name.
 
-use std::collections::BTreeMap;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use tidewater_model::Behaviour;
 use tidewater_model::image::{Attributes, InputAttributes, OUTSIDE};
 
@@ -22,6 +24,8 @@ pub struct InputTree {
     pub first: BTreeMap<String, Given>,
     pub second: BTreeMap<String, Given>,
     pub folder_attributes: BTreeMap<String, Attributes>,
+    /// The names of the folders in each that is slow to list, once a thread has asked.
+    pub crowded_folders: Mutex<BTreeMap<String, Arc<BTreeSet<String>>>>,
 }
 
 impl InputTree {
@@ -62,7 +66,7 @@ impl InputTree {
                 folders.extend(under_another_name(&folders, &name, &other));
             }
         }
-        Self { first, second, folder_attributes: folders }
+        Self { first, second, folder_attributes: folders, crowded_folders: Mutex::default() }
     }
 
     pub fn get(&self, path: &str) -> Option<&Given> {

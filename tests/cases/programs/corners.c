@@ -26,6 +26,8 @@ static char *map(long pages, int protection, int flags) { return mmap(0, pages *
 static void put(long page, char byte) { if (pwrite(file, &byte, 1, page * PAGE) != 1) printf("refused "); }
 static void resize(long bytes) { if (ftruncate(file, bytes)) printf("refused "); }
 
+static void show_error(long result) { printf("%d\n", result < 0 ? errno : 0); }
+
 static void show(volatile char *view, int pages) {
     for (volatile int page = 0; page < pages; page++) {
         int signal = sigsetjmp(back, 1);
@@ -91,11 +93,43 @@ int main(int argc, char **argv) {
         char *view = map(1, RW, MAP_SHARED);
         resize(0), resize(9 * PAGE + 1), *view = 1, show_holes();
     }
+    IS("many-holes") {
+        for (int page = 0; page < 400; page += 2) put(page, 1);
+        show_holes();
+    }
+    IS("many-sparse-files") for (int nth = 0; nth < 40; nth++) file = memfd_create("file", 0), put(9, 1), show_holes();
+    IS("idle") {
+        if (fork()) return 0;
+        close(1), getchar();
+    }
+    IS("busy-program") {
+        int copy = open("copy", O_WRONLY | O_CREAT, 0755), own = open("/proc/self/exe", O_RDONLY), alive[2];
+        char *idle[] = {"./copy", "idle", 0}, bytes[PAGE];
+        for (long len; (len = read(own, bytes, PAGE)) > 0 && write(copy, bytes, len) == len;) {}
+        if (!fork()) close(0), show_error(execv(*idle, idle)), _exit(0);
+        wait(0), close(copy), show_error(pipe(alive));
+        /* What is left running is a fork of the process that executed the file. */
+        if (!fork()) dup2(ends[0], 0), close(ends[1]), show_error(execv(*idle, idle)), _exit(0);
+        wait(0), close(alive[1]), rename("copy", "moved");
+        int flags[] = {O_RDONLY, O_PATH | O_WRONLY, O_WRONLY, O_RDWR | O_APPEND, O_RDONLY | O_TRUNC, O_WRONLY | O_CREAT | O_EXCL};
+        for (int nth = 0; nth < 6; nth++) show_error(open("moved", flags[nth], 0));
+        show_error(truncate("moved", 1));
+        close(ends[1]), show_error(read(alive[0], bytes, 1));
+        /* Linux lets go late if another process is looking at this one. */
+        for (int tries = 0; tries < 300 && truncate("moved", 1); tries++) usleep(100000);
+        show_error(truncate("moved", 1)), unlink("moved");
+    }
     IS("links") {
         struct stat about;
         mkdir("top", 0700), mkdir("top/a", 0700), mkdir("top/a/b", 0700), mkdir("top/c", 0700), mkfifo("top/d", 0600);
         stat("top", &about), printf("%ld\n", about.st_nlink);
         unlink("top/d"), rmdir("top/c"), rmdir("top/a/b"), rmdir("top/a"), rmdir("top");
+    }
+    IS("twin-links") {
+        struct stat one, other;
+        show_error(symlink("nowhere", "one")), show_error(link("one", "other")), show_error(rename("one", "other"));
+        if (!lstat("one", &one) && !lstat("other", &other)) printf("%d %ld\n", one.st_ino == other.st_ino, one.st_nlink);
+        unlink("one"), lstat("other", &other), printf("%ld\n", other.st_nlink), unlink("other");
     }
     IS("statfs") {
         struct statfs about;

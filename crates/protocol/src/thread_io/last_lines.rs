@@ -32,6 +32,10 @@ impl ThreadIo {
         has_room
     }
 
+    pub(super) fn has_logged_lines(&self) -> bool {
+        self.log.unread().any(|entry| matches!(entry, Entry::Printed(_)))
+    }
+
     /// The thread is being stopped, so its replay will never come to these.
     pub(super) fn print_logged_lines(&mut self, fx: &Effects) {
         for entry in self.log.unread() {

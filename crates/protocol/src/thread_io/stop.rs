@@ -58,8 +58,9 @@ impl ThreadIo {
         matches!(self.life, Life::Stopping | Life::Stopped)
     }
 
+    /// That includes the lines that a stop would print from its log.
     pub fn has_unstored_output(&self) -> bool {
-        !self.output.is_stored()
+        !self.output.is_stored() || self.has_logged_lines()
     }
 
     /// All that it has written. That follows from its history alone.

@@ -35,15 +35,30 @@ impl Space {
 
     /// A hash of the pages at these addresses in a block. Which of its zeros have been touched makes no difference.
     pub fn fingerprint(&mut self, block: &Block, part: Range<u64>) -> u64 {
+        self.pages_with_data(block, part)
+            .fold(0, |all, (at, page)| all ^ xxhash_rust::xxh3::xxh3_64_with_seed(page, at))
+    }
+
+    /// Whether the pages at these offsets in a block hold nothing else.
+    pub fn is_zeros(&mut self, block: &Block, offsets: Range<u64>) -> bool {
+        let end = block.0.start + offsets.end.next_multiple_of(PAGE_BYTES);
+        self.pages_with_data(block, block.0.start + offsets.start..end).next().is_none()
+    }
+
+    /// With their addresses.
+    fn pages_with_data(
+        &mut self,
+        block: &Block,
+        part: Range<u64>,
+    ) -> impl Iterator<Item = (u64, &[u8])> {
         const ZEROS: [u8; PAGE_BYTES as usize] = [0; _];
         let pages = touched_parts(part).into_iter().flat_map(|it| it.step_by(ZEROS.len()));
         let start = self.part_of(block, 0, block.len(), libc::PROT_READ);
         // SAFETY: it is readable, and the thread cannot run while `self` is borrowed.
         let bytes = unsafe { slice::from_raw_parts(start, block.len() as usize) };
         pages
-            .map(|at| (at, &bytes[(at - block.0.start) as usize..][..ZEROS.len()]))
+            .map(move |at| (at, &bytes[(at - block.0.start) as usize..][..ZEROS.len()]))
             .filter(|(_, page)| **page != ZEROS)
-            .fold(0, |all, (at, page)| all ^ xxhash_rust::xxh3::xxh3_64_with_seed(page, at))
     }
 
     /// Copies `len` bytes from `offset` in a block to `address`.

@@ -1,4 +1,4 @@
-/* edges WHAT [N]: leans on one edge of the Linux that a thread sees. */
+/* edges WHAT [N [SEED]]: leans on one edge of the Linux that a thread sees. */
 
 #define _GNU_SOURCE
 #include "common.h"
@@ -13,6 +13,7 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/random.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -156,6 +157,17 @@ static void clone_and_exit(const uint64_t *args) {
                  : "D"(args[0]), "S"(args[1]), "d"(args[2]), "r"(r10), "r"(r8), [end] "i"(SYS_exit) : "rcx", "r11", "memory");
 }
 
+/* Whether a resource and an address set a hard limit on CPU time that would rightly kill the program. */
+static int is_deadly_limit(const uint64_t *args) {
+    if ((int)args[0] != RLIMIT_CPU || !args[1]) return 0;
+    /* Blocking signals tells harmlessly whether a word can be read. */
+    for (int at = 0; at < 16; at += 8)
+        if (syscall(SYS_rt_sigprocmask, SIG_BLOCK, args[1] + at, NULL, 8)) return 0;
+    struct rlimit limit;
+    memcpy(&limit, (void *)args[1], sizeof limit);
+    return limit.rlim_cur <= limit.rlim_max && limit.rlim_max < 3600;
+}
+
 /* Makes calls at random, with arguments that are often nearly right. */
 static void fuzz(void) {
     static const int spared[] = {SYS_exit, SYS_exit_group, SYS_kill, SYS_tkill, SYS_tgkill, SYS_arch_prctl, SYS_brk,
@@ -182,8 +194,7 @@ static void fuzz(void) {
         if (call == SYS_creat) call = SYS_open, args[1] = O_CREAT | O_WRONLY | O_TRUNC;
         if (call == SYS_open || call == SYS_openat) args[1 + (call == SYS_openat)] |= O_NONBLOCK;
         if (call == SYS_flock) args[1] |= LOCK_NB;
-        /* A limit on CPU time would rightly kill it. */
-        if ((call == SYS_setrlimit || call == SYS_prlimit64) && !(int)args[call == SYS_prlimit64]) continue;
+        if ((call == SYS_setrlimit || call == SYS_prlimit64) && is_deadly_limit(args + (call == SYS_prlimit64))) continue;
         fcntl(args[0], F_SETFL, fcntl(args[0], F_GETFL) | O_NONBLOCK);
         /* A child's end may send any signal. */
         syscall(SYS_rt_sigprocmask, SIG_BLOCK, &(uint64_t){-1}, NULL, 8);
@@ -267,6 +278,7 @@ static const struct {
 
 int main(int argc, char **argv) {
     count = argc > 2 ? strtoull(argv[2], NULL, 10) : 0;
+    if (argc > 3) seed = strtoull(argv[3], NULL, 10);
     for (size_t i = 0; argc > 1 && i < sizeof modes / sizeof *modes; i++)
         if (strcmp(argv[1], modes[i].name) == 0) return modes[i].run(), 0;
     return 2;

@@ -39,13 +39,18 @@ async fn bad_pointers_get_efault() {
     assert_eq!(Plan::new(c("edges"), &["pointers"]).start().succeed().await, "unharmed\n");
 }
 
+/// `FUZZ_ROUNDS` adds rounds with new sequences, of which every other one does without userfaultfd.
 #[tokio::test]
 async fn no_system_call_can_crash_a_worker() {
-    let mut plan = Plan::new(c("edges"), &["fuzz", "30000"]).ranks(16);
-    // Its arguments include addresses, which follow from this.
-    plan.job.seed = [0; 32];
-    plan.job.spec.memory_cap_bytes = Some(64 << 20);
-    plan.start().succeed().await;
+    for round in 0..=std::env::var("FUZZ_ROUNDS").map_or(0, |it| it.parse().unwrap()) {
+        let seed =
+            if round == 0 { 1 } else { rand::Rng::random::<u32>(&mut tidewater_seed::rng()) };
+        eprintln!("round {round} has the sequences from {seed} on");
+        let mut plan = Plan::new(c("edges"), &["fuzz", "30000", &seed.to_string()]).ranks(16);
+        plan.tracked = round % 2 == 0;
+        plan.job.spec.memory_cap_bytes = Some(64 << 20);
+        plan.start().succeed().await;
+    }
 }
 
 #[test]

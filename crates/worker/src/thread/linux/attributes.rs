@@ -126,6 +126,12 @@ impl Thread {
             Node::Folder(path) if self.behaves_as(Behaviour::V3) && !path.starts_with("/proc") => {
                 self.state.process.tree.links_of_folder(path, &self.program.files.inputs)
             }
+            Node::Link { .. }
+                if let Some(inode) = self.system.additions.inodes.by_node.get(node) =>
+            {
+                self.system.additions.inodes.by_node.values().filter(|it| *it == inode).count()
+                    as u32
+            }
             _ => self.modes.names(node).max(1),
         };
         let device = match node {
@@ -170,6 +176,17 @@ impl Thread {
             inodes.made += 1;
             inodes.by_node.insert(node.clone(), 1 << 49 | inodes.made);
         }
+    }
+
+    /// `twin` is a new hard link to a symbolic one.
+    pub(super) fn share_inode(&mut self, link: &Node, twin: Node) {
+        let inodes = &mut self.system.additions.inodes.by_node;
+        inodes.extend(inodes.get(link).map(|&inode| (twin, inode)));
+    }
+
+    pub(super) fn are_twins(&self, one: &Node, other: &Node) -> bool {
+        let inodes = &self.system.additions.inodes.by_node;
+        one == other || inodes.get(one).is_some_and(|it| inodes.get(other) == Some(it))
     }
 
     pub(super) fn access(&mut self, path: PathArg, mode: i32, flags: i32) -> Outcome {

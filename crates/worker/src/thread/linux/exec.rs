@@ -149,10 +149,10 @@ impl Thread {
         self.free_unmapped_files(unmapped, fx)?;
         self.reset_process(fx)?;
         if self.behaves_as(Behaviour::V3) {
-            self.system
-                .additions
-                .commands
-                .insert(self.system.processes.running.number, Command::new(path, &start.args));
+            self.system.additions.commands.insert(
+                self.system.processes.running.number,
+                Command::new(path, &start.args, program.node),
+            );
         }
         let stack_end = self.stack().end - crate::thread::start::padding_bytes(&self.program.job);
         let (space, process) = (&mut self.space, &mut self.state.process);
@@ -246,6 +246,7 @@ impl Thread {
         if !is_file || !self.may_execute(&node) {
             return fail(libc::EACCES);
         } else if let Node::Written(file) = node {
+            self.check_not_being_written(file)?;
             self.make_resident(file, u64::MAX, fx)?;
         }
         Ok((real, node))

@@ -249,6 +249,7 @@ impl Thread {
             let removed = self.state.process.tree.contents.remove(&file);
             self.return_storage(removed.map_or(0, |it| it.len), fx);
             self.system.additions.holes.0.remove(&file);
+            self.system.additions.made_resident.remove(&file);
         } else if let Node::Object(id) = *node {
             self.free_object(id)?;
         }

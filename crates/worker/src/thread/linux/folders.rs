@@ -92,6 +92,9 @@ impl Thread {
             }
             Ok(folder @ Node::Folder(_)) => folder,
             Ok(_) if has(libc::O_DIRECTORY) => return fail(libc::ENOTDIR),
+            Ok(node) if (writes || truncates) && self.is_busy_at(&node, &path) => {
+                return fail(libc::ETXTBSY);
+            }
             // The thread's own file then hides the input, as when a case's folder has old results.
             Ok(input @ Node::Input(_)) if truncates => {
                 self.check_can_make(&path, fx)?;
@@ -151,6 +154,14 @@ impl Thread {
         self.state.process.tree.last_refused.take_if(|refused| *refused == path);
         self.state.process.descriptors.install(number, node, flags & KEPT_FLAGS);
         Ok(number.into())
+    }
+
+    /// An input's second name is free for another file, and one in a read-only folder has another error.
+    fn is_busy_at(&self, node: &Node, path: &str) -> bool {
+        self.is_being_run(node)
+            && (matches!(node, Node::Written(_))
+                || self.is_writable(path)
+                    && !self.program.files.inputs.tree.is_only_a_second_name(path))
     }
 
     fn create(&mut self, path: String, mode: u64) -> Outcome<Node> {
@@ -308,7 +319,9 @@ impl Thread {
             (Ok(Node::Written(_) | Node::Input(_) | Node::Link { .. } | Node::Object(_)), true) => {
                 return fail(libc::ENOTDIR);
             }
-            (Ok(other), false) if self.state.process.tree.made[&from] == other => return Ok(0),
+            (Ok(other), false) if self.are_twins(&self.state.process.tree.made[&from], &other) => {
+                return Ok(0);
+            }
             (Ok(_), false) if self.state.process.tree.made.contains_key(&to) => {}
             (Ok(Node::Link { .. }), _) if !to.starts_with(JOB_FOLDER) => return fail(libc::EROFS),
             _ => self.check_can_make(&to, fx)?,
@@ -331,6 +344,7 @@ impl Thread {
 
     pub(super) fn truncate(&mut self, path: PathArg, len: u64, fx: &mut Effects) -> Outcome {
         match self.lookup(path, 0)? {
+            node @ Node::Written(_) if self.is_being_run(&node) => fail(libc::ETXTBSY),
             Node::Written(file) => self.set_len(file, len, fx),
             Node::Input(_) => self.unsupported(CHANGING_AN_INPUT, libc::EACCES),
             Node::Folder(_) if self.behaves_as(Behaviour::V3) => fail(libc::EISDIR),

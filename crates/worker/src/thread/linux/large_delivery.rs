@@ -99,7 +99,7 @@ impl Thread {
         let tree = &self.state.process.tree;
         if let Some((path, Node::Written(file))) = tree.made.first_key_value()
             && let Some(name) = delivered_name(path, &self.program.files.inputs)
-            && self.has_chunks(*file)
+            && (self.has_chunks(*file) || self.may_have_mapped_holes(*file))
             && !self.modes.is_length_handed_over
         {
             ready(self.io.try_write(&Stream::Length(name, tree.contents[file].len), &[0], fx))?;

@@ -201,6 +201,7 @@ impl Thread {
                 return outcome;
             }
             self.contents(file).blocks.extend(block);
+            self.note_made_resident(file);
             self.chunks().cache.discard(file, 0..end / CHUNK_BYTES);
         }
         if end.max(capacity) >= len { self.end_chunks(file, fx) } else { Ok(()) }

@@ -21,8 +21,9 @@ impl Thread {
         let path = self.new_file_name(to, fx)?;
         match node {
             Node::Folder(_) => fail(libc::EPERM),
-            Node::Link { target, .. } => {
-                self.add_name(path.clone(), Node::Link { path: path.into(), target })
+            Node::Link { ref target, .. } => {
+                let twin = Node::Link { path: path[..].into(), target: target.clone() };
+                self.add_name(path, twin.clone()).inspect(|_| self.share_inode(&node, twin))
             }
             Node::Written(_) => self.add_name(path, node),
             Node::Object(_) if self.modes.names(&node) > 0 => self.add_name(path, node),
@@ -175,6 +176,9 @@ impl Thread {
             (_, Some(_)) if keeps => fail(libc::EEXIST),
             (_, None) if exchanges || to.contains(REMOVED) => fail(libc::ENOENT),
             _ if !exchanges && from.starts_with(&format!("{to}/")) => fail(libc::ENOTEMPTY),
+            _ if to.starts_with(&format!("{from}/")) || from.starts_with(&format!("{to}/")) => {
+                fail(libc::EINVAL)
+            }
             (_, Some(false)) if exchanges && needs_folder => fail(libc::ENOTDIR),
             (false, _) if has_slash || needs_folder && !exchanges => fail(libc::ENOTDIR),
             _ => Ok((from, to)),

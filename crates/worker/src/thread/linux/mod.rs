@@ -6,6 +6,7 @@
 mod address_spaces;
 mod arrival;
 mod attributes;
+mod busy_programs;
 mod chunk_cache;
 mod clock_setting;
 mod clocks;
@@ -36,6 +37,7 @@ mod links;
 mod listings;
 mod locks;
 mod machine;
+mod mapped_holes;
 mod mapped_stores;
 mod mappings;
 mod metadata_delivery;
@@ -156,6 +158,8 @@ pub struct Additions {
     past_ends: BTreeMap<u64, tidewater_model::PageSet>,
     holes: holes::Holes,
     cpu_check: cpu_limits::CpuCheck,
+    /// The files whose blocks may have [holes](mapped_holes).
+    made_resident: BTreeSet<u64>,
 }
 
 /// What the kernel would keep for a lone process. The rest of several [`processes`] share some of it.

@@ -21,12 +21,14 @@ const USER_NAME: &str = "tidewater";
 pub(super) struct Command {
     name: String,
     line: String,
+    /// The ELF file, which for a script is its interpreter.
+    pub program: Node,
 }
 
 impl Command {
-    pub fn new(path: &str, args: &[Vec<u8>]) -> Self {
+    pub fn new(path: &str, args: &[Vec<u8>], program: Node) -> Self {
         let name = path.rsplit_once('/').map_or(path, |(_, name)| name);
-        Self { name: name.into(), line: command_line(args) }
+        Self { name: name.into(), line: command_line(args), program }
     }
 }
 

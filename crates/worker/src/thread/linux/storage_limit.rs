@@ -52,7 +52,11 @@ impl Thread {
     ) -> Outcome {
         let limit = self.program.job.storage_bytes.filter(|_| self.behaves_as(Behaviour::V3));
         let Some(first_free_bytes) = limit else { return Ok(0) };
-        let more_bytes = self.growth_in_memory(file, range);
+        if !self.system.additions.made_resident.is_empty() {
+            self.require_files()?;
+        }
+        let more_bytes =
+            self.filled_hole_bytes(file, range.clone()) + self.growth_in_memory(file, range);
         let side_bytes =
             self.io.output_bytes() + self.state.process.tree.files_made * NEW_FILE_BYTES;
         let StorageLimit { unchecked_bytes, counted_side_bytes, free_bytes, .. } =
@@ -121,13 +125,15 @@ impl Thread {
     }
 
     /// What its results would take from its memory. Each has up to three records with its name.
-    fn delivery_bytes(&self) -> u64 {
+    fn delivery_bytes(&mut self) -> u64 {
+        let files = Vec::from_iter(self.files_to_deliver()).into_iter();
+        let hole_bytes: u64 = files.map(|file| self.mapped_hole_bytes(file, 0..u64::MAX)).sum();
         let of_name = |(path, node): (&String, &Node)| {
             let Node::Written(file) = *node else { return None };
             let name = delivered_name(path, &self.program.files.inputs)?;
             Some(self.bytes_in_memory(file) + 3 * (RECORD_BYTES + name.len() as u64))
         };
-        self.state.process.tree.made.iter().filter_map(of_name).sum()
+        self.state.process.tree.made.iter().filter_map(of_name).sum::<u64>() - hole_bytes
     }
 
     pub(super) fn use_storage(&mut self, bytes: u64) {

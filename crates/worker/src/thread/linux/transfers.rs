@@ -6,7 +6,7 @@ use crate::space::Block;
 use crate::thread::{Outcome, Stop, Thread, ready};
 use std::ops::Range;
 use tidewater_model::{Behaviour, Exit, PAGE_BYTES};
-use tidewater_protocol::chunks::LARGEST_FILE_BYTES;
+use tidewater_protocol::chunks::{CHUNK_BYTES, LARGEST_FILE_BYTES, Span};
 use tidewater_protocol::thread_io::Effects;
 use tidewater_protocol::wire::control::Stream;
 
@@ -422,18 +422,11 @@ impl Thread {
             if let (Some(name), Node::Written(file)) =
                 (delivered_name(path, &self.program.files.inputs), node)
             {
-                let (stream, contents) = (Stream::File(name.clone()), &tree.contents[file]);
-                if contents.len == 0 {
+                let file = *file;
+                if tree.contents[&file].len == 0 {
                     ready(self.io.try_write(&Stream::EmptyFile(name.clone()), &[0], fx))?;
                 }
-                while let Some((block, piece)) =
-                    contents.pieces(tree.handed_over_bytes..contents.len).next()
-                {
-                    let end = piece.end.min(piece.start + LARGEST_OUTPUT_BYTES);
-                    let bytes = &self.space.block_mut(block)[piece.start as usize..end as usize];
-                    tree.handed_over_bytes += ready(self.io.try_write(&stream, bytes, fx))? as u64;
-                }
-                let file = *file;
+                self.hand_over_blocks(file, &name, fx)?;
                 self.hand_over_chunks(file, &name, fx)?;
             }
             self.hand_over_metadata(fx)?;
@@ -441,6 +434,31 @@ impl Thread {
             tree.made.pop_first();
             (tree.handed_over_bytes, self.modes.is_handed_over) = (0, false);
             self.modes.is_length_handed_over = false;
+        }
+    }
+
+    fn hand_over_blocks(&mut self, file: u64, name: &str, fx: &mut Effects) -> Outcome<()> {
+        let stream = Stream::File(name.into());
+        loop {
+            let (at, mut end) =
+                (self.state.process.tree.handed_over_bytes, self.contents(file).len);
+            if self.may_have_mapped_holes(file) {
+                end = end.min((at + 1).next_multiple_of(CHUNK_BYTES));
+            }
+            let sent_bytes = if at.is_multiple_of(CHUNK_BYTES)
+                && let len @ 1.. = self.mapped_hole_bytes(file, at..end)
+            {
+                let hole = Span { first: None, skip: 0, len }.encode();
+                ready(self.io.try_write(&Stream::Spans(name.into()), &hole, fx))?;
+                len
+            } else {
+                let contents = &self.state.process.tree.contents[&file];
+                let Some((block, piece)) = contents.pieces(at..end).next() else { return Ok(()) };
+                let end = piece.end.min(piece.start + LARGEST_OUTPUT_BYTES);
+                let bytes = &self.space.block_mut(block)[piece.start as usize..end as usize];
+                ready(self.io.try_write(&stream, bytes, fx))? as u64
+            };
+            self.state.process.tree.handed_over_bytes += sent_bytes;
         }
     }
 

@@ -18,6 +18,7 @@ use crate::space::Block;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 use tidewater_model::image::{Entry, MOST_LINKS};
 
 /// Bounds the work for a path that was made to be slow.
@@ -229,21 +230,20 @@ impl Tree {
             .collect()
     }
 
-    /// Two, and one for each folder in it. Where they would take long to count it is 1, which on Linux too means "unknown".
+    /// Two, and one for each folder in it. The top has 1, which on Linux too means "unknown".
     pub fn links_of_folder(&self, folder: &str, inputs: &Inputs) -> u32 {
-        const MOST_PATHS: usize = 64;
         let prefix = format!("{}/", folder.trim_end_matches('/'));
-        let shipped = inputs.image.iter().flat_map(|image| image.names_in(folder));
-        if self.below(&prefix, inputs, true).chain(shipped).nth(MOST_PATHS).is_some()
-            || prefix == "/"
-        {
+        if prefix == "/" {
             return 1;
         }
-        let nodes = self
-            .list(folder, inputs)
-            .into_iter()
-            .map(|it| self.find(&format!("{prefix}{it}"), inputs));
-        2 + nodes.filter(|it| matches!(it, Some(Node::Folder(_)))).count() as u32
+        let given = given_subfolders(folder, &prefix, inputs);
+        let own = self.made.range(inside(folder)).filter_map(|(path, node)| {
+            let rest = &path[prefix.len()..];
+            let name = rest.split_once('/').map(|(name, _)| name);
+            name.or(matches!(node, Node::Folder(_)).then_some(rest))
+        });
+        let own = BTreeSet::from_iter(own.filter(|name| !given.contains(*name)));
+        (2 + given.len() + own.len()) as u32
     }
 
     pub fn is_withheld_input(&self, path: &str, inputs: &Inputs) -> bool {
@@ -309,6 +309,24 @@ impl Tree {
         self.contents.insert(self.files_made, Contents::default());
         self.files_made
     }
+}
+
+/// The folders that are listed in `folder` as a thread begins. It can remove none of them.
+fn given_subfolders(folder: &str, prefix: &str, inputs: &Inputs) -> Arc<BTreeSet<String>> {
+    /// With fewer paths below it, a folder is quickly listed again.
+    const CROWDED_PATHS: usize = 64;
+    if let Some(known) = inputs.tree.crowded_folders.lock().get(folder) {
+        return known.clone();
+    }
+    let tree = Tree::new();
+    let mut names = tree.list(folder, inputs);
+    names.retain(|it| matches!(tree.find(&format!("{prefix}{it}"), inputs), Some(Node::Folder(_))));
+    let names = Arc::new(names);
+    let shipped = inputs.image.iter().flat_map(|image| image.names_in(folder));
+    if tree.below(prefix, inputs, true).chain(shipped).nth(CROWDED_PATHS).is_some() {
+        inputs.tree.crowded_folders.lock().insert(folder.into(), names.clone());
+    }
+    names
 }
 
 /// What becomes of `path` when `from` is renamed, if it is `from` or lies inside it.
