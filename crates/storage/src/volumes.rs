@@ -11,7 +11,7 @@
 
 use crate::{Block, PAGE, folder, losses::Losses};
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, OFlags};
+use rustix::fs::{FallocateFlags, OFlags, SeekFrom, seek};
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
@@ -88,6 +88,17 @@ impl VolumeStore {
         let reserve_bytes =
             reserve_bytes.min(disk_bytes / 8) + checkpoint_bytes.min(disk_bytes / 2);
         Ok(disk.f_bavail * disk.f_frsize >= bytes.saturating_add(reserve_bytes))
+    }
+
+    /// How many of these chunks' bytes have no space on the disk yet.
+    pub fn unallocated_bytes(&self, name: VolumeName, chunks: &[(ChunkId, u32)]) -> u64 {
+        let file = self.file(name, File::options().read(true)).ok();
+        let is_allocated = |id, len| {
+            let hole = file.as_ref().and_then(|it| seek(it, SeekFrom::Hole(offset_of(id))).ok());
+            hole >= Some(offset_of(id) + PAGE as u64 + len)
+        };
+        let chunks = chunks.iter().map(|&(id, len)| (id, u64::from(len)));
+        chunks.filter(|&(id, len)| !is_allocated(id, len)).map(|(_, len)| len).sum()
     }
 
     pub fn writer(&self, name: VolumeName) -> io::Result<VolumeWriter> {

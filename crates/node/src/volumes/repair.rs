@@ -65,7 +65,9 @@ async fn copy(node: &Arc<Node>, flow: Flow, repair: VolumeRepair) -> Result<Vec<
     let is_replica = copies.replicas.extract_if(.., |(_, address)| *address == here).count() > 0;
     let (name, copies) = (copies.name, &copies);
     let lacking = &unreadable(node, flow, name, chunks.numbers().map(ChunkId)).await?;
-    let bytes = lacking.iter().filter_map(|id| chunks.get(&id.0)).copied().map(u64::from).sum();
+    let sizes = Vec::from_iter(lacking.iter().filter_map(|&id| Some((id, *chunks.get(&id.0)?))));
+    let measure = move |node: &Arc<Node>| Ok(node.volumes.unallocated_bytes(name, &sizes));
+    let bytes = replica::on_disk(node, tenant, measure).await?;
     let volume =
         replica::begin(node, tenant, name, ChunkRoom { bytes, checkpoint_bytes: 0 }).await?;
     let (to_disk, fetched) = mpsc::channel(1);
