@@ -5,7 +5,14 @@ room, since the slot is written over. With CONTROL=1 the disk is not filled."""
 import shutil
 import time
 
-from operator_rig import CONTROL, enter_own_mounts, fill, finished_job, mount_disk, wait_until_up
+from operator_rig import (
+    CONTROL,
+    enter_own_mounts,
+    fill,
+    finished_job,
+    mount_disk,
+    wait_until_up,
+)
 from rig import Cluster, verdict
 
 enter_own_mounts()
