@@ -35,6 +35,8 @@ pub struct InputFiles {
     pub attributes: InputAttributes,
     /// The real path of each folder that is being copied, with its place in the job.
     roots: Vec<(PathBuf, PathBuf)>,
+    /// The user did not name what is being copied, so what cannot be read in it is left out.
+    is_unnamed: bool,
 }
 
 impl InputFiles {
@@ -46,7 +48,8 @@ impl InputFiles {
     ) -> Result<Self, Error> {
         let local = Vec::from_iter(launch.inputs.iter().chain(found));
         let (names, mut this) = (name_all(launch, &local, image)?, Self::default());
-        for (path, names) in local.iter().zip(&names) {
+        for (nth, (path, names)) in local.iter().zip(&names).enumerate() {
+            this.is_unnamed = nth >= launch.inputs.len();
             this.add_root(path, &names.listed, 0)?;
             let folders = names.listed.ancestors().zip(path.ancestors()).skip(1);
             for (place, folder) in folders
@@ -98,6 +101,9 @@ impl InputFiles {
         for entry in entries {
             let entry = entry.map_err(Error::file(path))?;
             let (inner, place) = (entry.path(), place.join(entry.file_name()));
+            if self.is_unnamed && !can_be_sent(&inner) {
+                continue;
+            }
             if !inner.is_symlink() {
                 self.add(&inner, &place, depth + 1)?;
             } else if let Some(target) = self.target_inside(&inner, &place) {
@@ -135,6 +141,11 @@ impl InputFiles {
         self.attributes.by_name.insert(name_of(place)?, (&about).into());
         Ok(about)
     }
+}
+
+fn can_be_sent(path: &Path) -> bool {
+    path.to_str().is_some()
+        && (fs::read_dir(path).is_ok() || path.is_file() && fs::File::open(path).is_ok())
 }
 
 /// The names of `local`, which begins with the launch's own inputs, and then those of its URLs.

@@ -61,14 +61,24 @@ def is_inside(path: str) -> bool:
 
 
 def bulky_parts(command: str, paths: set[str]) -> set[str]:
-    """Those of `paths` that are a large folder which the command names, or lie in one. It may only write there."""
-    words, bulky = words_of(command), set()
+    """Those of `paths` that are a large folder which the command names, or lie in one, or are a large namesake. It may read none of them."""
+    words = words_of(command)
+    bulky = {path for path in namesakes(words, paths) if is_inside(path) and is_bulky([path])}
     for folder in {Path(word) for word in words if is_inside(word) and os.path.isdir(word)} - {Path()}:
         parts = {path for path in paths if Path(path).is_relative_to(folder) and not (path in words and os.path.isfile(path))}
-        files = dict(files_in(parts))
-        if sum(it.st_size for it in files.values()) > SMALL_FOLDER_BYTES or not all(map(str.isprintable, files)):
+        if is_bulky(parts):
             bulky |= parts
     return bulky
+
+
+def is_bulky(paths: Iterable[str]) -> bool:
+    files = dict(files_in(paths))
+    return sum(it.st_size for it in files.values()) > SMALL_FOLDER_BYTES or not all(map(str.isprintable, files))
+
+
+def namesakes(words: set[str], paths: set[str]) -> set[str]:
+    """Those that go only as `ref.fa.fai` goes with `ref.fa`."""
+    return {path for path in paths - words if any(path[: dot.start()] in words for dot in re.finditer(r"(?<!/)\.", path))}
 
 
 def is_the_workflows(path: str, inputs: list[str]) -> bool:

@@ -15,7 +15,15 @@ import tempfile
 from pathlib import Path
 from typing import IO
 
-from named_paths import appended_files, bulky_parts, named_paths, versions, words_of
+from named_paths import (
+    appended_files,
+    bulky_parts,
+    is_inside,
+    named_paths,
+    namesakes,
+    versions,
+    words_of,
+)
 
 SCRATCH_VARIABLES = ("TMPDIR", "TMP", "TEMPDIR", "TEMP")
 STATUS_OF_TIDEWATER = 125
@@ -41,14 +49,20 @@ def run(rule: str, shell: str, command: str, inputs: list[str], products: list[s
     options += ["--queue", "--no-base-names", "--find-commands", "--staged", "--stdin=/dev/null", f"--name={rule}"]
     os.makedirs(".snakemake", exist_ok=True)
     fetched = Path(tempfile.mkdtemp(prefix="tidewater-", dir=".snakemake"), "files")
+    changing: set[Path] = set()
     for _ in range(MOST_UPLOADS):
         certain = {*inputs, *extended, *filter(os.path.exists, products)}
         shipped = {*certain, *(path for path in named_paths(command, inputs) if os.path.normpath(path) not in appended)}
+        unsteady = {path for path in shipped - certain if Path(path) in changing}
+        withheld = bulky_parts(command, shipped - certain) | set(filter(is_inside, unsteady))
+        shipped -= namesakes(words, unsteady) - withheld
         before = versions(shipped)
-        status = run_with_all_it_needs(options, shipped, bulky_parts(command, shipped - certain), shell, preparation + command, fetched)
-        # Another rule may have changed a named folder while that was uploaded.
-        if status != STATUS_OF_TIDEWATER or fetched.exists() or before == versions(shipped):
+        status = run_with_all_it_needs(options, shipped, withheld, shell, preparation + command, fetched)
+        # Another rule may have changed a file while that was uploaded. The job may do without it.
+        changed = {Path(path) for path, _ in before.items() ^ versions(shipped).items()}
+        if status != STATUS_OF_TIDEWATER or fetched.exists() or not changed:
             break
+        changing.update(changed, *(path.parents for path in changed))
     deliver_additions(fetched, appended, extended)
     kept = deliver_all(fetched.resolve(), products, shipped)
     for place in kept:

@@ -70,7 +70,7 @@ def modules_of(path: Path) -> Iterator[Path]:
         yield path
     for folder, inner, names in os.walk(path):
         inner[:] = [name for name in inner if name.isidentifier() and name not in UNIMPORTED]
-        yield from (Path(folder, name) for name in names if name.endswith(SUFFIXES) and name not in UNIMPORTED)
+        yield from (Path(folder, name) for name in names if name.endswith(SUFFIXES) and name not in UNIMPORTED and os.path.isfile(Path(folder, name)))
 
 
 def candidates(name: str, folder: Path) -> Iterator[Path]:
