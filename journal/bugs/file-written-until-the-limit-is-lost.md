@@ -12,4 +12,4 @@
 
 **Cost.** Each running thread with a large result holds up to 17 MiB of storage that it may never use.
 
-**What is left.** A thread [reserves nothing](file-written-until-a-small-limit-is-lost.md) before its first flush, and a new leader hears of its share only with its next. If what it has then does not fit, its job fails at the delivery, as does any that writes past the limit.
+[Smaller results](small-results-pass-the-limit-together.md) and [a new leader](new-leader-forgets-a-results-reserve.md) were dealt with later.

@@ -12,4 +12,4 @@
 
 **Cost.** Under a limit, a thread calls the leader each time its results grow by a quarter, and more often near the limit. It waits while there is no leader. Scratch files in the job's folder count against other threads while they last.
 
-**What is left.** Reservations are not saved, and neither printed output, uploads nor results below the threshold heed them.
+**What is left.** Neither printed output, uploads nor results below the threshold heed reservations.

@@ -6,6 +6,7 @@
 //! Every [`Op`] is idempotent and has no result: the node is shown the entry as it stands
 //! afterwards, and acts on that. An op whose conditions fail changes nothing.
 
+use crate::directory::ReservedStorage;
 use crate::ending::{FileState, Obstacle};
 use crate::job_recovery::{Member, Point, Report};
 use crate::recovery::Watermark;
@@ -60,6 +61,8 @@ pub struct Entry {
     pub suspension: Option<Box<Suspension>>,
     #[serde(default)]
     pub mail_replay: MailReplay,
+    #[serde(default)]
+    pub reserved_storage: ReservedStorage,
 }
 
 impl Entry {

@@ -5,10 +5,11 @@ use crate::error::{Error, Result};
 use crate::records::JobStores;
 use crate::state::Scope;
 use crate::stores::{RETRY_BRIEFLY_FOR, StoreClient, listing};
+use futures::FutureExt;
 use futures::future::OptionFuture;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
-use tidewater_model::objects::{Access, StoreError, Stores, Url};
+use tidewater_model::objects::{Access, InputUrl, StoreError, Stores, Url};
 use tidewater_model::{JobId, TenantId};
 use tokio::time::{Instant, timeout};
 
@@ -56,6 +57,7 @@ pub async fn check(
     // Nobody has been told of the job by then, even if the store's clock is a little off.
     let now_s = caller.leader.decide_at_once(|state| state.agreed_unix_s());
     let halfway = (now_s + TIMEOUT.as_secs_f64() / 2.0) as i64;
+    let (listing_ends, listing_has_ended) = tokio::sync::oneshot::channel();
     let list = async {
         if waits_for_others {
             return Ok(None);
@@ -64,9 +66,19 @@ pub async fn check(
         let _turn = OptionFuture::from(limits.map(|it| it.store_listings.acquire())).await;
         listing::list(&client).await.map(Some)
     };
+    let list = list.inspect(|_| _ = listing_ends.send(()));
     let mut places = Vec::new();
     let try_output = async {
         let Some(folder) = &stores.output else { return Ok(()) };
+        // A late listing would take the trial's folder for a change to the inputs.
+        let is_inside =
+            |input: &InputUrl| folder.clone().into_folder().path_in(&input.url).is_some();
+        if folder.bucket().is_none()
+            && stores.inputs.iter().any(is_inside)
+            && listing_has_ended.await.is_err()
+        {
+            return Ok(());
+        }
         let writer = stores.writer(JobId(rand::random()), None);
         let client = StoreClient::new(&caller.leader, &stores, writer, &carries_on);
         places = client.find_places(folder).await?;

@@ -5,7 +5,6 @@
 //! files needs none, since only the chunks that it names count.
 
 use super::State;
-use super::reserved_storage::Reservations;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
@@ -23,7 +22,6 @@ pub(super) struct Garbage {
     /// The chunks that each delivery has named so far.
     named: BTreeMap<Writer, Runs<()>>,
     sweeps: BTreeMap<TenantId, Sweep>,
-    pub reservations: Reservations,
 }
 
 struct Sweep {
@@ -51,7 +49,7 @@ impl State {
     pub fn note_delivery(&mut self, key: ThreadKey, bytes: u64, chunks: Vec<Range<u64>>) {
         let Some(JobRef { job, task }) = self.reference(key.job) else { return };
         let writer = Writer { job, task, key };
-        self.garbage.reservations.entry(writer).and_modify(|it| it.spend(bytes));
+        self.reserve_storage(writer, |it| it.map(|kept| kept.saturating_sub(bytes)));
         if self.volumes.may_have_garbage(writer) {
             let runs = chunks.into_iter().filter(|run| !run.is_empty()).map(|run| (run, ()));
             self.garbage.named.entry(writer).or_default().extend(runs);

@@ -36,7 +36,6 @@ mod queue;
 mod read_backs;
 mod removal;
 mod repairs;
-mod reserved_storage;
 mod rounds;
 mod sessions;
 mod setbacks;

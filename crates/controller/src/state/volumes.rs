@@ -10,6 +10,7 @@ use tidewater_model::{JobId, JobRef, NodeId, ThreadKey};
 use tidewater_protocol::chunks::{
     ChunkId, Copies, LOST, NoRoom, Volume, VolumeId, VolumeName, Writer, reserved_bytes,
 };
+use tidewater_protocol::directory::ReservedStorage;
 use tidewater_protocol::ending::Obstacle;
 use tidewater_protocol::entry::Holder;
 use tidewater_protocol::wire::chunks::{VolumeOp, VolumeQuestion, VolumeReply};
@@ -75,7 +76,8 @@ impl State {
                     self.reserved_by_others(writer).saturating_add(self.storage_bytes(tenant));
                 let free_bytes = limit.saturating_sub(taken_bytes);
                 if wanted_bytes <= free_bytes {
-                    self.reservation(writer).for_results = reserved_bytes(wanted_bytes, free_bytes);
+                    let for_results = reserved_bytes(wanted_bytes, free_bytes);
+                    self.reserve_storage(writer, |it| ReservedStorage { for_results, ..it });
                 }
                 match free_bytes < wanted_bytes && self.awaits_garbage(tenant) {
                     true => VolumeReply::Sweeping,
@@ -83,8 +85,7 @@ impl State {
                 }
             }
             &VolumeOp::ReturnRoom { kept_bytes } => {
-                let reserved = &mut self.reservation(writer).for_results;
-                *reserved = kept_bytes.min(*reserved);
+                self.reserve_storage(writer, |it| it.map(|bytes| bytes.min(kept_bytes)));
                 if self.volumes.may_have_garbage(writer) {
                     self.outdate_sweep(tenant);
                 }
@@ -119,14 +120,34 @@ impl State {
         unstored_bytes: u64,
     ) -> Result<()> {
         let tenant = self.tenant_of(writer.job);
-        let own = self.reservation(writer);
-        own.for_chunks = unstored_bytes;
-        if unstored_bytes > 0 {
-            own.for_results = 0;
-        }
-        let bytes =
-            bytes.saturating_add(own.bytes()).saturating_add(self.reserved_by_others(writer));
-        self.check_storage(tenant, bytes)
+        self.reserve_storage(writer, |it| ReservedStorage {
+            for_results: if unstored_bytes > 0 { 0 } else { it.for_results },
+            for_chunks: unstored_bytes,
+        });
+        let own = self.directory.entry(writer.key).map_or(0, |it| it.reserved_storage_bytes());
+        self.check_storage(
+            tenant,
+            bytes.saturating_add(own).saturating_add(self.reserved_by_others(writer)),
+        )
+    }
+
+    /// A tenant with no limit needs nothing kept.
+    pub(super) fn reserve_storage(
+        &mut self,
+        writer: Writer,
+        change: impl FnOnce(ReservedStorage) -> ReservedStorage,
+    ) {
+        let has_limit = self.storage_limit(self.tenant_of(writer.job)).is_some();
+        self.directory.reserve_storage(writer.key, |it| {
+            if has_limit { change(it) } else { ReservedStorage::default() }
+        });
+        self.absorb_directory();
+    }
+
+    /// By the other threads of its tenant.
+    fn reserved_by_others(&self, writer: Writer) -> u64 {
+        let tenant = self.tenant_of(writer.job);
+        self.directory.storage_reserved_beside(writer.key, |job| self.tenant_of(job) == tenant)
     }
 
     fn parts_of(&self, job: JobId) -> impl Iterator<Item = &JobLoad> {

@@ -157,13 +157,7 @@ impl Publisher<'_> {
             let Destination { url, origin, blocked_above } =
                 self.resolve(&candidate.path()).await?;
             let part = candidate.last_part().saturating_sub(blocked_above.unwrap_or(0));
-            let claims = self
-                .client
-                .leader
-                .stores
-                .claims
-                .take(&self.client.stores.access, &url, origin)
-                .await;
+            let claims = self.claim(&url, origin).await;
             self.outlast_rivals(&url).await?;
             let found = candidate.path_up_to(part);
             // If what blocks it is the user's, the store says what is wrong.
@@ -185,6 +179,10 @@ impl Publisher<'_> {
         taken: &OutputNames,
     ) -> Result<Candidate<'a>> {
         let alone = Candidate::new(name, &name.alone);
+        // In this array it met other tasks' files, so it may not come by the folder that it was given before.
+        let folders = 0..if name.alone == name.among_tasks { 0 } else { alone.last_part() };
+        let in_other_folders =
+            Vec::from_iter(folders.map(|part| (alone.clone().set_apart(part), &*name.suffix)));
         let mut places = vec![
             (alone.clone().set_apart(alone.last_part()), &*name.suffix),
             (alone, &*name.suffix),
@@ -192,7 +190,7 @@ impl Publisher<'_> {
         if released_suffix != name.suffix {
             places.insert(0, (Candidate::new(name, released_name), released_suffix));
         }
-        for (earlier, suffix) in places {
+        for (earlier, suffix) in places.into_iter().chain(in_other_folders) {
             let path = earlier.path();
             let is_tried_anyway = path == name.alone && path == name.among_tasks;
             if earlier.is_open(taken)
@@ -205,18 +203,28 @@ impl Publisher<'_> {
         Ok(Candidate::new(name, &name.among_tasks))
     }
 
-    /// An empty folder replaces nothing, so it needs no claim, and gives way to any file.
-    pub(super) async fn folder_url(&self, name: &Name, taken: &OutputNames) -> Result<Url> {
+    /// An empty folder replaces nothing, and gives way to any file.
+    pub(super) async fn folder_url(
+        &self,
+        name: &Name,
+        taken: &OutputNames,
+    ) -> Result<(Url, Vec<Claim<'_>>)> {
         let mut next = Some(Candidate::new(name, &name.among_tasks));
         while let Some(candidate) = next {
+            let Destination { url, origin, .. } = self.resolve(&candidate.path()).await?;
+            let claims = self.claim(&url, origin).await;
             let inside = self.resolve(&format!("{}/_", candidate.path())).await?;
             let Some(levels @ 1..) = inside.blocked_above else {
-                return self.url_of(&candidate.path());
+                return Ok((self.url_of(&candidate.path())?, claims));
             };
             let part = candidate.last_part().saturating_sub(levels - 1);
             next = candidate.next(part, taken);
         }
         Err(StoreError::Refused(format!("files have every name for {:?}", name.alone)))
+    }
+
+    async fn claim(&self, url: &Url, origin: Option<String>) -> Vec<Claim<'_>> {
+        self.client.leader.stores.claims.take(&self.client.stores.access, url, origin).await
     }
 
     /// Claims and open uploads are compared by URL, so each file must have only one.

@@ -8,6 +8,7 @@
 //! can then do nothing with an old request, whereas a plain `PUT` would replace a later job's file. The uploads of a
 //! job that is made to end are swept up, and until then no other job publishes under their names.
 
+use super::candidates::Name;
 use super::client::{Result, StoreClient, odd_reply};
 use super::lanes::PARTS_AT_ONCE;
 use super::names::Wish;
@@ -93,23 +94,7 @@ impl Publisher<'_> {
         let (taken, segments) = (&taken, &segments);
         let rest = names.into_iter().zip(files).skip(before.published_files);
         let rest = Vec::from_iter(rest.map(|(name, (about, file))| async move {
-            if about.is_folder {
-                let modes = [about.folder_modes, vec![about.mode]].concat();
-                let url = self.folder_url(&name, taken).await?;
-                return self.client.call(&url, StoreOp::MakeFolder { modes }).await.map(drop);
-            }
-            for _ in 0..MOST_LOST_NAMES {
-                let (url, _claim) = self.claim_url(&name, about.thread, taken).await?;
-                if is_repeat && self.is_published(&url).await?
-                    || self.publish(&url, about.clone(), file.clone(), segments).await?
-                {
-                    return Ok(());
-                }
-            }
-            Err(StoreError::Unavailable(format!(
-                "other tasks keep taking the name {:?}",
-                name.alone
-            )))
+            self.place(&name, taken, &about, &file, segments, is_repeat).await
         }));
         let mut published =
             stream::iter(rest).buffered(FILES_AT_ONCE).try_ready_chunks(FILES_AT_ONCE);
@@ -121,6 +106,50 @@ impl Publisher<'_> {
             .await?;
         }
         Ok(())
+    }
+
+    /// Publishes one file or empty folder. No claim covers the folders on its path, so another task may yet get in its way.
+    async fn place(
+        &self,
+        name: &Name,
+        taken: &OutputNames,
+        about: &OutputFile,
+        file: &File,
+        segments: &[Segment],
+        is_repeat: bool,
+    ) -> Result<()> {
+        let may_race = self.target.task.is_some() && self.folder.bucket().is_none();
+        let mut refusal: Option<(Url, StoreError)> = None;
+        for _ in 0..MOST_LOST_NAMES {
+            let (url, _claim) = match about.is_folder {
+                true => self.folder_url(name, taken).await?,
+                false => self.claim_url(name, about.thread, taken).await?,
+            };
+            if let Some((_, why)) = refusal.take().filter(|it| it.0 == url) {
+                return Err(why);
+            }
+            let outcome = if about.is_folder {
+                let modes = [&about.folder_modes[..], &[about.mode]].concat();
+                self.client.call(&url, StoreOp::MakeFolder { modes }).await.and(Ok(true))
+            } else if is_repeat && self.is_published(&url).await? {
+                Ok(true)
+            } else {
+                self.publish(&url, about.clone(), file.clone(), segments).await
+            };
+            match outcome {
+                Ok(false) => {}
+                Err(why @ StoreError::Refused(_)) if may_race => {
+                    let open =
+                        self.client.leader.decide_at_once(|state| state.open_uploads(self.job));
+                    if let Some((url, upload)) = open.into_iter().find(|it| it.0 == url) {
+                        abort(&self.client, self.job, url, upload).await.or(Err(why.clone()))?;
+                    }
+                    refusal = Some((url, why));
+                }
+                outcome => return outcome.map(drop),
+            }
+        }
+        Err(StoreError::Unavailable(format!("other tasks keep taking the name {:?}", name.alone)))
     }
 
     /// Fails if the job has ended.

@@ -94,7 +94,8 @@ impl SharedFile {
             io::Result::Ok(describe(url.clone(), &Metadata::from_file(&file)?, place))
         };
         let path = self.path_of(&self.url);
-        afresh(&root, &path, || root.metadata(&path))?;
+        renew_names(&root, &path);
+        root.metadata(&path)?;
         if !self.url.is_folder() {
             return Ok(vec![examine(&self.url, &self.place_of_file(&root)?)?]);
         }
@@ -144,7 +145,8 @@ impl SharedFile {
         let place = object.version.rsplit('@').next().unwrap_or_default();
         let mut read = || {
             let path = self.path_of(&self.url);
-            let file = afresh(&root, &path, || open(&root, &path, OpenOptions::new().read(true)))?;
+            renew_names(&root, &path);
+            let file = open(&root, &path, OpenOptions::new().read(true))?;
             let mut buffer = vec![0; PIECE_BYTES];
             let read = range.clone().step_by(PIECE_BYTES).try_for_each(|offset| {
                 let piece = &mut buffer[..PIECE_BYTES.min((range.end - offset) as usize)];
@@ -171,6 +173,7 @@ impl SharedFile {
 
     pub fn prepare(&self, writer: Writer) -> io::Result<String> {
         let root = self.open_root()?;
+        renew_names(&root, &self.staging_path(&writer));
         self.make_folders(&root, &self.path_of(&writer.folder), &[])?;
         root.create_dir_with(
             self.staging_path(&writer),
@@ -197,8 +200,9 @@ impl SharedFile {
 
     pub fn resolve(&self) -> io::Result<Destination> {
         let (root, path) = (self.open_root()?, self.path_of(&self.url));
+        renew_names(&root, &path);
         for (levels, folder) in path.ancestors().enumerate().skip(1) {
-            let real = match afresh(&root, folder, || root.canonicalize(folder)) {
+            let real = match root.canonicalize(folder) {
                 Err(it) if matches!(it.raw_os_error(), Some(libc::ENOENT | libc::ENOTDIR)) => {
                     continue;
                 }
@@ -381,9 +385,14 @@ fn afresh<T>(root: &Dir, path: &Path, look: impl Fn() -> io::Result<T>) -> io::R
     if let Some(seen) = found(look())? {
         return Ok(seen);
     }
+    renew_names(root, path);
+    look()
+}
+
+/// NFS also remembers what a name led to before a rename, so this opens each folder above `path`, from the outermost.
+fn renew_names(root: &Dir, path: &Path) {
     let folders = Vec::from_iter(path.ancestors().skip(1).filter(|it| !it.as_os_str().is_empty()));
     _ = folders.into_iter().rev().any(|it| matches!(found(marks::open_any(root, it)), Ok(None)));
-    look()
 }
 
 /// Overrules the umask, if the file system keeps modes and this node is the owner. A folder stays set-gid.

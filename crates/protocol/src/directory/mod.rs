@@ -11,11 +11,13 @@
 mod members;
 mod ops;
 mod replicas;
+mod reserved_storage;
 mod stopping;
 mod suspension;
 #[cfg(test)]
 mod tests;
 
+pub use reserved_storage::ReservedStorage;
 pub use stopping::Undelivered;
 
 use crate::ending::{Event, Obstacle};
@@ -58,6 +60,7 @@ struct Threads {
     entries: BTreeMap<ThreadId, Entry>,
     addresses: Addresses,
     tally: Tally,
+    reserved_storage_bytes: u128,
     /// Living ranks whose present copies have sent [`Op::Finish`].
     finished: BTreeSet<ThreadId>,
     /// How the job will end, once its output and files are delivered.
@@ -399,6 +402,7 @@ impl Directory {
         self.replicas.replace(key, threads.entries.get(&key.thread), new.as_ref());
         if let Some(old) = threads.entries.remove(&key.thread) {
             threads.tally.count(key.thread, &old, -1);
+            threads.reserved_storage_bytes -= u128::from(old.reserved_storage_bytes());
             // Another copy may go another way, and say more before it ends.
             let copy = |entry: &Entry| (entry.owner, entry.epoch, entry.exited);
             if new.as_ref().map(copy) != Some(copy(&old)) {
@@ -420,6 +424,7 @@ impl Directory {
         }
         if let Some(new) = new {
             threads.tally.count(key.thread, &new, 1);
+            threads.reserved_storage_bytes += u128::from(new.reserved_storage_bytes());
             let order = new.suspension.as_ref().map_or(0, |it| it.order);
             self.last_suspension_order = self.last_suspension_order.max(order);
             if new.is_suspended() {

@@ -104,6 +104,7 @@ impl Thread {
             && self.system.chunks.is_some()
             && self.program.job.storage_bytes.is_some();
         if kept_bytes < before || may_leave_garbage {
+            let kept_bytes = kept_bytes.max(self.unstored_bytes());
             fx.events.push(Event::Chunks(ChunkEvent::ReturnRoom { kept_bytes }));
         }
     }
