@@ -30,7 +30,7 @@ SMALL_FOLDER_BYTES = 4 << 20
 
 def words_of(command: str) -> set[str]:
     words = expanded(THIS_FOLDER.sub(r"\1", command))
-    return (pieces_of(command) | words | {word.partition("=")[2] for word in words}) - {""}
+    return (pieces_of(command) | words | {word.partition("=")[2] for word in words}) - {"", os.getcwd(), os.environ.get("PWD", "")}
 
 
 def pieces_of(command: str) -> set[str]:

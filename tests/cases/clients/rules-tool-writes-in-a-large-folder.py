@@ -10,7 +10,7 @@ rule all:
     input: "names", "read", "size"
 rule write:
     output: "results/deep/new.txt"
-    shell: "./tool results/"
+    shell: "./tool results/ $PWD"
 rule names:
     input: "results/deep/new.txt"
     output: "names"
@@ -23,6 +23,7 @@ rule size:
     shell: "find db -type f -size +1M > {output} || true"
 """})
 (PROJECT / "results/old.bam").write_bytes(os.urandom(40 << 20))
+os.link(PROJECT / "results/old.bam", f"{PROJECT}.tar")
 (PROJECT / "db/table").write_bytes(os.urandom(5 << 20))
 with Cluster(nodes=2, cpus=1) as cluster:
     cluster.call("tenant", "add", "lab", "--max-storage", "38MiB")
