@@ -120,6 +120,11 @@ impl<M> Cache<M> {
             .count()
     }
 
+    /// The chunks that have changed, each with whether it is spent, and so is soon flushed.
+    pub fn changed(&self) -> impl Iterator<Item = (Place, bool)> {
+        self.frames.iter().filter(|it| it.is_dirty).filter_map(|it| Some((it.place?, it.is_spent)))
+    }
+
     pub fn add_file(&mut self, file: u64) {
         self.tables.entry(file).or_default();
     }

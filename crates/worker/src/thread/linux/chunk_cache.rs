@@ -158,14 +158,20 @@ impl Thread {
 
     pub(in crate::thread) fn shed_cache(&mut self, fx: &mut Effects) -> Outcome<()> {
         self.require_files()?;
+        self.store_changed_chunks(fx)?;
+        self.system.additions.must_shed_cache = false;
+        Ok(self.chunks().cache.shed().into_iter().try_for_each(|it| self.space.free_block(it))?)
+    }
+
+    /// It stops at the first refusal.
+    pub(super) fn store_changed_chunks(&mut self, fx: &mut Effects) -> Outcome<()> {
         while let Some(step) = self.chunks().cache.next_step_to_store(|_| true) {
             match step {
                 Step::Flush(place) => self.flush(place, fx),
                 _ => _ = self.collect(fx)?,
             }
         }
-        self.system.additions.must_shed_cache = false;
-        Ok(self.chunks().cache.shed().into_iter().try_for_each(|it| self.space.free_block(it))?)
+        Ok(())
     }
 
     pub(super) fn refuse_write(&mut self, why: NoRoom) -> Outcome<()> {

@@ -42,13 +42,13 @@ impl Thread {
         let files = BTreeSet::from_iter(self.files_to_deliver());
         let is_any_large = files.iter().any(|&file| self.has_chunks(file));
         let Some(chunks) = self.system.chunks.as_ref().filter(|_| is_any_large) else { return 0 };
-        let contents = files.iter().map(|file| &self.state.process.tree.contents[file]);
+        let contents = self.files_to_deliver().map(|file| &self.state.process.tree.contents[&file]);
         let in_blocks: u64 = contents.map(|it| it.len.min(it.capacity())).sum();
         let frames = if matches!(self.state.next, Next::Exit(_)) {
             files.iter().map(|&file| chunks.cache.dirty_frames(file)).sum()
         } else {
             let to_come = MOST_FLUSHES.min(self.most_frames());
-            chunks.cache.unflushed(|file| files.contains(&file)).max(to_come)
+            chunks.cache.unflushed(|file| files.contains(&file)) + to_come
         };
         in_blocks + (frames as u64 + 1) * CHUNK_BYTES
     }

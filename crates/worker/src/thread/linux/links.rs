@@ -25,7 +25,10 @@ impl Thread {
                 let twin = Node::Link { path: path[..].into(), target: target.clone() };
                 self.add_name(path, twin.clone()).inspect(|_| self.share_inode(&node, twin))
             }
-            Node::Written(_) => self.add_name(path, node),
+            Node::Written(file) => {
+                self.use_storage_for_link(file, &path, fx)?;
+                self.add_name(path, node)
+            }
             Node::Object(_) if self.modes.names(&node) > 0 => self.add_name(path, node),
             // Programs then make a copy.
             _ => fail(libc::EXDEV),

@@ -4,13 +4,12 @@
 
 use crate::thread::Thread;
 use std::ops::Range;
-use tidewater_model::Behaviour;
 use tidewater_protocol::chunks::CHUNK_BYTES;
 
 impl Thread {
     /// Chunks of the file have become blocks.
     pub(super) fn note_made_resident(&mut self, file: u64) {
-        if self.behaves_as(Behaviour::V3) && self.program.job.storage_bytes.is_some() {
+        if self.first_free_storage().is_some() {
             self.system.additions.made_resident.insert(file);
         }
     }

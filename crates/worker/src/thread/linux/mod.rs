@@ -7,6 +7,7 @@ mod address_spaces;
 mod arrival;
 mod attributes;
 mod busy_programs;
+mod changed_chunks;
 mod chunk_cache;
 mod clock_setting;
 mod clocks;
@@ -160,6 +161,7 @@ pub struct Additions {
     cpu_check: cpu_limits::CpuCheck,
     /// The files whose blocks may have [holes](mapped_holes).
     made_resident: BTreeSet<u64>,
+    changed_chunks: changed_chunks::ChangedChunks,
 }
 
 /// What the kernel would keep for a lone process. The rest of several [`processes`] share some of it.

@@ -3,7 +3,7 @@
 //! Files in memory count as storage only once they are delivered, which is too late to refuse them. So a thread
 //! reserves room with the leader once its results outgrow a small part of what its tenant had left at the job's start,
 //! and returns the room of files that it deletes. A file that has stored a chunk needs none of this, since each
-//! chunk leaves room for the rest.
+//! chunk leaves room for [the rest](super::changed_chunks).
 
 use super::tree::{Node, delivered_name};
 use crate::thread::{Outcome, Stop, Thread, ready};
@@ -50,34 +50,64 @@ impl Thread {
         range: Range<u64>,
         fx: &mut Effects,
     ) -> Outcome {
-        let limit = self.program.job.storage_bytes.filter(|_| self.behaves_as(Behaviour::V3));
-        let Some(first_free_bytes) = limit else { return Ok(0) };
-        if !self.system.additions.made_resident.is_empty() {
-            self.require_files()?;
+        if self.first_free_storage().is_none() || self.is_large_write_under_way() {
+            return Ok(0);
         }
         let more_bytes =
             self.filled_hole_bytes(file, range.clone()) + self.growth_in_memory(file, range);
+        let names = self.modes.names(&Node::Written(file)).max(1);
+        self.check_growth(file, more_bytes * u64::from(names), false, fx)
+    }
+
+    /// Must come just before the file gets `path` as another name, since each is delivered as a copy.
+    pub(super) fn use_storage_for_link(
+        &mut self,
+        file: u64,
+        path: &str,
+        fx: &mut Effects,
+    ) -> Outcome<()> {
+        if delivered_name(path, &self.program.files.inputs).is_some() {
+            let bytes = self.bytes_in_memory(file) - self.mapped_hole_bytes(file, 0..u64::MAX);
+            let bytes = self.check_growth(file, bytes, true, fx)?;
+            self.use_storage(bytes);
+        }
+        Ok(())
+    }
+
+    /// What its tenant had left at the job's start, if that binds the thread.
+    pub(super) fn first_free_storage(&self) -> Option<u64> {
+        self.program.job.storage_bytes.filter(|_| self.behaves_as(Behaviour::V3))
+    }
+
+    fn check_growth(
+        &mut self,
+        file: u64,
+        more_bytes: u64,
+        is_new_result: bool,
+        fx: &mut Effects,
+    ) -> Outcome {
+        let Some(first_free_bytes) = self.first_free_storage() else { return Ok(0) };
         let side_bytes =
             self.io.output_bytes() + self.state.process.tree.files_made * NEW_FILE_BYTES;
         let StorageLimit { unchecked_bytes, counted_side_bytes, free_bytes, .. } =
             self.system.additions.storage_limit;
         let uncounted_bytes = more_bytes + side_bytes.saturating_sub(counted_side_bytes);
-        if more_bytes == 0 || uncounted_bytes <= unchecked_bytes || self.done_bytes() > 0 {
+        if more_bytes == 0 || uncounted_bytes <= unchecked_bytes {
             return Ok(more_bytes);
         }
-        let is_stored = self.system.chunks.as_ref().is_some_and(|it| it.cache.has_stored(file));
+        let is_stored = !is_new_result
+            && self.system.chunks.as_ref().is_some_and(|it| it.cache.has_stored(file));
         let bytes = with_overhead(self.delivery_bytes() + more_bytes);
         let assumed_bytes = (first_free_bytes / 2).saturating_sub(self.io.output_bytes());
         let unasked_bytes =
             assumed_bytes.min(first_free_bytes / UNASKED_DIVISOR.max(2 * self.io.ranks()));
-        if bytes > unasked_bytes && !is_stored && self.files_to_deliver().any(|it| it == file) {
+        if bytes > unasked_bytes
+            && !is_stored
+            && (is_new_result || self.files_to_deliver().any(|it| it == file))
+        {
             let free_bytes = self.ask_for_free_storage(bytes, fx)?;
             if bytes > free_bytes {
-                self.refuse_write(NoRoom::Quota(format!(
-                    "its results would pass the {} that its tenant may still store; delete ended jobs \
-                     with `tidewater rm`, or raise the limit with `tidewater tenant set --max-storage`",
-                    Size(free_bytes)
-                )))?;
+                self.refuse_for_storage(free_bytes)?;
             }
             self.system.additions.storage_limit.reserved_bytes = reserved_bytes(bytes, free_bytes);
         }
@@ -88,6 +118,14 @@ impl Thread {
         };
         (limit.unchecked_bytes, limit.counted_side_bytes) = (more_bytes + spare_bytes, side_bytes);
         Ok(more_bytes)
+    }
+
+    pub(super) fn refuse_for_storage(&mut self, free_bytes: u64) -> Outcome<()> {
+        self.refuse_write(NoRoom::Quota(format!(
+                    "its results would pass the {} that its tenant may still store; delete ended jobs \
+                     with `tidewater rm`, or raise the limit with `tidewater tenant set --max-storage`",
+                    Size(free_bytes)
+                )))
     }
 
     /// A file has just become so much shorter, or has gone.
@@ -126,7 +164,7 @@ impl Thread {
     }
 
     /// What its results would take from its memory. Each has up to three records with its name.
-    fn delivery_bytes(&mut self) -> u64 {
+    pub(super) fn delivery_bytes(&mut self) -> u64 {
         let files = Vec::from_iter(self.files_to_deliver()).into_iter();
         let hole_bytes: u64 = files.map(|file| self.mapped_hole_bytes(file, 0..u64::MAX)).sum();
         let of_name = |(path, node): (&String, &Node)| {
@@ -148,7 +186,7 @@ impl Thread {
         contents.len.min(contents.capacity() + frames as u64 * CHUNK_BYTES)
     }
 
-    fn ask_for_free_storage(&mut self, wanted_bytes: u64, fx: &mut Effects) -> Outcome {
+    pub(super) fn ask_for_free_storage(&mut self, wanted_bytes: u64, fx: &mut Effects) -> Outcome {
         let limit = &mut self.system.additions.storage_limit;
         let heard_bytes = match limit.answer {
             _ if self.io.is_replaying_an_answer() => 0,
@@ -165,6 +203,6 @@ impl Thread {
     }
 }
 
-fn with_overhead(bytes: u64) -> u64 {
+pub(super) fn with_overhead(bytes: u64) -> u64 {
     bytes + bytes / FRAMING_DIVISOR + LAST_WORDS_BYTES
 }

@@ -253,8 +253,10 @@ impl Thread {
         self.fill_holes(file, start..end);
         if end > start && end <= LARGEST_FILE_BYTES && self.is_large(file, end) {
             self.begin_chunks(file, fx)?;
-            let done = self.transfer(file, start, buffers, true, fx).map_err(as_no_space)?;
             self.use_storage(more_bytes);
+            let done = self.write_within_storage(file, start..end, fx, |this, fx| {
+                this.transfer(file, start, buffers, true, fx).map_err(as_no_space)
+            })?;
             self.outdate_views(file, start..end);
             self.guard_past_end(file, 0);
             self.note_modified(Node::Written(file));
