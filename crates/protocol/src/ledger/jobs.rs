@@ -21,6 +21,8 @@ use tidewater_model::{Amount, JobId, SessionId, TenantId};
 
 /// A shorter wait is not worth a trip to the disk, unless it is a deadlock.
 const STILL_AFTER: Duration = Duration::from_secs(3);
+/// A job that has waited for this long is not counted on to release anything.
+const RELEASED_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct QuotaWait {
@@ -110,23 +112,32 @@ impl Ledger {
         needs: &[(JobId, Amount)],
         now: Duration,
     ) -> Vec<(JobId, Amount)> {
-        let mut left = self.left(tenant) + self.releasable(Some(tenant));
+        let waits = self.quota_waits.range(jobs_of(tenant));
+        let peak = |job| self.table.job_usage(job)[Class::Peak];
+        // A replay that waits for quota never gets as far as to give its peak back.
+        let unreleased = |job| match self.quota_waits.get(&(tenant, job)) {
+            Some(wait) if now >= wait.since + RELEASED_WITHIN => peak(job),
+            _ => Amount::ZERO,
+        };
+        let soon_left = self.left(tenant) + self.releasable(Some(tenant));
+        let mut left = waits.clone().fold(soon_left, |left, (key, _)| left - unreleased(key.1));
         if needs.iter().any(|it| it.1.fits_in(left)) {
             return Vec::new();
         }
-        let still = (self.quota_waits.range(jobs_of(tenant)))
+        let still = waits
             .filter(|(key, it)| self.jobs[&key.1].may_give_way && now >= it.since + STILL_AFTER);
         let still = BTreeMap::from_iter(still.map(|(key, wait)| (key.1, wait.need)));
-        let most = still.keys().fold(left, |sum, &job| sum + self.pinned(job));
-        let own = |job| if still.contains_key(&job) { self.pinned(job) } else { Amount::ZERO };
+        let freed = |job| self.held_by(job) + unreleased(job);
+        let most = still.keys().fold(left, |sum, &job| sum + freed(job));
+        let own = |job| if still.contains_key(&job) { freed(job) } else { Amount::ZERO };
         let Some(&(first, need)) = needs.iter().find(|it| it.1.fits_in(most - own(it.0))) else {
             return Vec::new();
         };
         let mut others = Vec::from_iter(still.into_iter().filter(|it| it.0 != first));
-        others.sort_by_cached_key(|it| Reverse(self.pinned(it.0).bytes));
+        others.sort_by_cached_key(|it| Reverse(freed(it.0).bytes));
         others.retain(|it| {
             let is_needed = !need.fits_in(left);
-            left += self.pinned(it.0);
+            left += freed(it.0);
             is_needed
         });
         others
