@@ -21,6 +21,7 @@ impl State {
                     || it.is_loading
                     || it.file_waits > 0
                     || it.unsaved_threads > 0
+                    || it.awaits_checkpoint
             });
             jobs.extend(held_up.map(|load| load.job));
         }

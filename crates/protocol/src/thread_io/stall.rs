@@ -42,9 +42,11 @@ impl ThreadIo {
     }
 
     /// Whether anything may yet come of a thread that waits: it has mail that is still to be admitted,
-    /// or it waits for a named sender, which will tell it if it has ended.
+    /// it waits for a named sender, which will tell it if it has ended, or it has yet to tell of its own exit.
     pub fn awaits_answer(&self) -> bool {
-        self.outbox.has_backlog() || self.awaited_stream().is_some()
+        self.outbox.has_backlog()
+            || self.awaited_stream().is_some()
+            || matches!(self.life, Life::Ended(_, Told::Nothing))
     }
 
     /// A number that changes whenever any of its mail is sent, received, read or let go.
