@@ -78,4 +78,22 @@ The full spike then ran again in turn, after [more changes](random-loads.md), wi
 | `moves_per_thread` | 1.08, 1.08, 1.09 | 1.11, 1.12, 1.09 |
 | threads moved in the spike after its first 3 s | 45, 36, 46 | 82, 107, 56 |
 
-No regrowth was slow. But there was one more late lapse, and nearly twice as many threads move once the borrower is packed. Which rule moves them was not traced, and is the next thing to look at.
+No regrowth was slow. But there was one more late lapse, and nearly twice as many threads move once the borrower is packed.
+
+### Which rule moves them
+
+Six more runs in turn logged every order, with the seeds 1285194872 to 1285194874. The scenario was `spike-early` with threads of half the size, on an idle VM of 32 cores.
+
+| | 8d25f939 | the planner of 4091b960 |
+|---|---|---|
+| `net_handover_s` | 44, 1.56, 42 | 1.36, 1.37, 1.41 |
+| `net_error` | 0.049, 0.041, 0.059 | 0.054, 0.056, 0.052 |
+| threads moved in the spike after its first 3 s | 74, 66, 47 | 34, 81, 82 |
+| of those, by this rule | | 0, 0, 4 |
+
+So neither difference held, and this time the late lapses were the release's. All the other moves are by the old rule that evens out what threads are due, and all are the owner's. Most come from 33 s on,
+when its shots end and are replaced. Both late lapses fell in that time. On the model, 16 seeds had 268 such moves, and 259 with this rule and the later changes to weights and placing turned off.
+
+On four nodes this rule does make about half of the owner's moves. Some gain little, since any tenant that is 3% off sets the least gain, even one of short jobs that no move can help. Leaving such
+tenants out was tried, and not kept: the rule moved 4 and 7 threads where it had moved 6 and 3, and two more of the model's 21 seeds passed their ceilings.
+All five of those small runs had late lapses, and regrew after 7 s or not at all. They were not compared with 8d25f939.

@@ -12,4 +12,8 @@
 
 **Cost.** The job pauses while two ranks cross. It then still loses about 6% at its barriers, and 12% on a busy host, even in the control.
 
-**Still open.** In one run on a quiet machine the two moves were made at once, and the coupled job still got 1.78 of 2 CPUs, while the nodes used 0.20. Its checkpoints are suspected, but it was not traced. The case is marked as expected to fail again.
+**Still open.** In one run on a quiet machine the two moves were made at once, and the coupled job still got 1.78 of 2 CPUs, while the nodes used 0.20. Three runs on a busy host gave 1.57 to 1.67. So the case is expected to fail, and
+`coupled-ranks-leave-a-lone-threads-node.py` guards the placement.
+
+Readings every 3 s show that the loss comes with the job's first checkpoint, of 2.7 GB. For those 20 to 25 s each node's own process uses about 0.2 CPUs, and each worker falls from about 0.97 to between 0.63 and 0.86. With
+`--checkpoint-every never` there is no such dip. Whether the ranks then wait for cores or for the links was not found. Up to a tenth more is lost while the host withholds CPU.

@@ -228,7 +228,7 @@ mod tests {
 
     /// The seeds below 21 that miss P4, each with an error that it may not pass. `cargo xtask random SEED --explain` shows one.
     const CEILINGS: [(u64, f64); 8] =
-        [(1, 0.55), (3, 0.13), (5, 0.13), (6, 0.15), (12, 0.13), (13, 0.13), (18, 0.2), (20, 0.7)];
+        [(1, 0.55), (3, 0.13), (5, 0.13), (6, 0.15), (12, 0.13), (13, 0.13), (18, 0.15), (20, 0.7)];
 
     fn assert_errors_are_within(ceilings: &[(u64, f64)]) {
         let args = Args::default();

@@ -118,7 +118,8 @@ pub fn redraw(survey: &Survey, homes: &mut [Home], elapsed_s: f64) {
         home.waiters_s = (home.waiters_s + waited_s).clamp(0.0, WAITERS_S);
         home.binds = !draft.holdings.is_empty()
             && draft.can_return(standing, machine_cpus)
-            && home.must_bind(survey, standing, &rivals, machine_cpus);
+            && home.must_bind(survey, standing, &rivals, machine_cpus)
+            && !home.cramps_ranks(survey, tenant, &machines);
         if was_binding && !home.binds {
             home.cooldown_s = home.cooldown_s.max(MEMORY_S / 2.0 * (home.unpackings - 0.5));
             home.unpackings += 1.0;
@@ -238,6 +239,24 @@ impl Home {
         } else if standing.are_weights_failing() && standing.lag_s > LAG_BOUND_S / 2.0 {
             self.extra_cpus += machine_cpus * elapsed_s / (MEMORY_S / 4.0);
         }
+    }
+
+    /// Whether a large coupled job cannot have its CPU on the machines that hold its tenant's share. Ranks come whole, and all
+    /// keep the pace of those on the fullest machine. A packing is undone for that only once the tenant is short.
+    fn cramps_ranks(&self, survey: &Survey, tenant: usize, machines: &[Machine]) -> bool {
+        let standing = &survey.tenants[tenant];
+        let is_cramped = |job: &Work| {
+            let own = self.machines.iter().filter_map(|&id| find(machines, id));
+            let mut cpus = Vec::from_iter(own.map(|at| machines[at].cpus));
+            let kept = if self.binds { cpus.len() } else { 0 };
+            cpus.resize(machines.len(), ratio(survey.cpus, machines.len() as f64));
+            let count = fewest(standing.lasting, SPARE, &cpus).len().max(kept);
+            let rank_cpus = (1.0 - TOLERANCE) * survey.job_due(job) / job.threads as f64;
+            let places = cpus[..count].iter().map(|cpus| (cpus / rank_cpus).floor());
+            places.sum::<f64>() < job.threads as f64
+        };
+        let mut wide = survey.jobs.iter().filter(|job| job.tenant == tenant && job.is_wide());
+        (!self.binds || standing.is_short()) && wide.any(is_cramped)
     }
 
     /// Rivals press once one of them contends, or they are due a third of the cluster, until that is a quarter.

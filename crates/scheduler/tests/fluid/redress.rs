@@ -147,3 +147,32 @@ fn a_short_child_starts_where_the_last_one_has_finished() {
         running.push((child((1 << 63) + nth), node));
     }
 }
+
+#[test]
+fn a_coupled_borrower_is_not_packed_on_machines_that_its_ranks_cannot_divide() {
+    let mut world = cluster(&[1.0; 16], &[7.0, 9.0]);
+    let job = world.submit(0, 11, MB, Habit::Lockstep);
+    world.run(10.0);
+    world.submit(1, 100, MB, Habit::Busy);
+    for _ in 0..30 {
+        world.run(1.0);
+        assert_eq!(world.nodes_of(job).len(), 11, "\n{}", world.picture());
+    }
+    assert_settles("eleven ranks that are due seven nodes", &mut world, 0.0);
+}
+
+#[test]
+fn a_coupled_rank_is_not_moved_into_room_that_a_new_job_is_about_to_take() {
+    let mut world = World::new((0..2).map(|id| Node::new(id, 1.0, 1024 * MB)), &[1.0, 1.0]);
+    world.submit_together(0..1, 4, 305 * MB, Habit::Lockstep);
+    world.run(6.0);
+    let new = world.submit(1, 4, MB, Habit::Busy);
+    assert_eq!(world.counts(new), [2, 2]);
+    for node in 0..2 {
+        let threads = &mut world.nodes[node].workers.get_mut(&new).unwrap().threads;
+        threads.iter_mut().for_each(|thread| thread.wanted_bytes = 215 * MB);
+        world.run(0.6);
+    }
+    world.run(10.0);
+    assert_eq!(world.threads_moved[0], 0, "\n{}", world.picture());
+}

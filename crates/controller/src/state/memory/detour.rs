@@ -1,6 +1,6 @@
 //! Sends a thread to another node by way of the disk, so that threads on two full nodes can change places.
 //!
-//! It is suspended, and for a while may be resumed anywhere but where it was. One thread goes at a time.
+//! It is suspended, and for a while no thread is resumed where it was: that room is for a move. One thread goes at a time.
 
 use crate::state::State;
 use std::time::Duration;
@@ -43,7 +43,8 @@ impl State {
         }
     }
 
-    pub(super) fn is_leaving_by_disk(&self, job: JobId, node: NodeId) -> bool {
-        self.memory.detour.is_some_and(|it| (it.key.job, it.from) == (job, node))
+    /// Whether the job must leave alone the room that a detour is making on the node.
+    pub(super) fn is_kept_from(&self, node: NodeId, job: JobId, waits_on_disk: bool) -> bool {
+        self.memory.detour.is_some_and(|it| it.from == node && (waits_on_disk || it.key.job == job))
     }
 }

@@ -87,7 +87,7 @@ impl State {
         {
             let is_unfit = |node: &Node| {
                 !self.could_run(node, id)
-                    || self.is_leaving_by_disk(id, node.member.id)
+                    || self.is_kept_from(node.member.id, id, !job.suspended.is_empty())
                     || node.report.unfit_for.iter().any(|(it, _)| *it == id)
             };
             job.unfit =

@@ -105,7 +105,8 @@ fn evict(layout: &mut Layout, site: usize, fullness: f64) {
         let fits = |lot: usize| {
             sizes.contains(&layout.each[lot].bytes)
                 && layout.reclaimable_bytes(layout.job_of(lot).tenant, site) < excess_bytes
-                && refuge(layout, lot, fullness).is_some()
+                && refuge(layout, lot, fullness)
+                    .is_some_and(|(to, _)| !is_hasty(layout, lot, to, free_bytes(to)))
         };
         let Some(lot) = least(evictable(layout, site), price, fits) else { return };
         let (to, room) = refuge(layout, lot, fullness).expect("it fits");
@@ -113,6 +114,22 @@ fn evict(layout: &mut Layout, site: usize, fullness: f64) {
         let batch = layout.surveyed.get(lot).map_or(1, |it| it.div_ceil(FAN_OUT as u64));
         layout.send(lot, to, enough.min(room).min(batch), SHORT);
     }
+}
+
+/// Whether a coupled job's rank would take room that a new job is about to ask for. That job's threads there will
+/// probably be as large as they are here. The move would then gain nothing, and there would be no room to undo it.
+fn is_hasty(layout: &Layout, index: usize, to: usize, free_bytes: f64) -> bool {
+    let lots = &layout.survey.lots;
+    let growth_bytes = |there: usize| {
+        let here = layout.staying(lots[index].at).filter(|&it| lots[it].job == lots[there].job);
+        let more = here.map(|it| layout.each[it].bytes - layout.each[there].bytes);
+        lots[there].threads as f64 * more.fold(0.0, f64::max)
+    };
+    let job = layout.job_of(index);
+    let new = layout.staying(to).filter(|&it| layout.job_of(it).young);
+    job.is_paced()
+        && !job.young
+        && layout.each[index].bytes + new.map(growth_bytes).sum::<f64>() > free_bytes
 }
 
 /// Sends a waiting thread that fits nowhere to a node where room can be made for it, by later plans,
