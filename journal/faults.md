@@ -47,7 +47,8 @@ output goes on from.
 
 Addresses were once handed out lowest first, so each job ended by spawning a crowd, whose addresses had to leave no gap. Now that homes
 are scattered, the crowd only shows that they are distinct. The directory checks that each reserved address has an entry. That misses an entry that
-outlives its thread, so some jobs stay after their joins, until the cluster lists no child as living.
+outlives its thread, so some jobs stay after their joins, until the directory counts only their ranks. Those make about a fifth of
+all spawns. A first try read the list of threads, and missed a planted ghost, since that list shows what a thread's node says.
 
 ## Seeing shares
 

@@ -10,7 +10,7 @@ use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 use std::thread::ScopedJoinHandle;
 use std::{collections::BTreeMap, path::PathBuf, thread, time::Duration};
 use tidewater_client::{Client, Error, Launch};
-use tidewater_model::api::{JobState, Submit, TenantChange, ThreadInfo, ThreadPhase};
+use tidewater_model::api::{JobState, Submit, TenantChange};
 use tidewater_model::{JobId, Recovery};
 
 /// Each tenant that only spins, with its weight.
@@ -109,7 +109,7 @@ impl<'a> Clients<'a> {
         }
     }
 
-    /// Talkers that stay once they have joined all their children, until the cluster lists none of those as living.
+    /// Talkers that stay once they have joined all their children, until the directory counts none of those as living.
     /// A job's end would hide such a ghost.
     pub fn talk_and_stay(&self, tenant: &str) {
         for nth in (FIRST_STAYER..).take_while(|_| !self.audit.is_ending()) {
@@ -121,7 +121,7 @@ impl<'a> Clients<'a> {
                 ..named(&self.witness, tenant, nth)
             };
             self.run(&submit, &Role::Talker, |id, job| {
-                job.has_said_all() && self.living_children(id).is_ok_and(|it| it.is_empty())
+                job.has_said_all() && self.client().job(id).is_ok_and(|it| it.threads == job.ranks)
             });
         }
     }
@@ -132,12 +132,6 @@ impl<'a> Clients<'a> {
             Some(Recovery::Job) => "talk-childless",
             None => "talk-in-step",
         }
-    }
-
-    fn living_children(&self, id: JobId) -> Result<Vec<ThreadInfo>, Error> {
-        let mut threads = self.client().threads(id)?;
-        threads.retain(|it| it.rank.is_none() && it.state != ThreadPhase::Exited);
-        Ok(threads)
     }
 
     /// Jobs that spawn until they are refused, and some that ask for too much from the start.

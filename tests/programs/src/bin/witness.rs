@@ -1,7 +1,7 @@
 //! `witness talk STEPS` or `witness spin`: the load of `cargo xtask faults`, which judges it.
 //! `witness talk-childless STEPS` never spawns, as a job that recovers as a whole cannot.
 //! `witness talk-in-step STEPS` also waits for its neighbour in each step, and spawns only in the last quarter.
-//! With `stay` after its steps, a talker spawns more often, and rank 0 never exits.
+//! With `stay` after its steps, a talker spawns more often, and no rank exits.
 //! `witness task` prints `began INDEX VALUE`, sleeps, and prints `ended INDEX VALUE`. Each birth draws another value.
 //!
 //! Every other rank keeps a [`Beacon`] for the harness to read from outside, and first prints
@@ -228,7 +228,7 @@ impl Talker {
             println!("filed {}", self.state);
         }
         println!("done");
-        while rank() == 0 && stays() {
+        while stays() {
             std::thread::sleep(Duration::from_secs(1));
         }
     }
