@@ -64,7 +64,7 @@ def bulky_parts(command: str, paths: set[str]) -> set[str]:
     """Those of `paths` that are a large folder which the command names, or lie in one, or are a large namesake. It may read none of them."""
     words = words_of(command)
     bulky = {path for path in namesakes(words, paths) if is_inside(path) and is_bulky([path])}
-    for folder in {Path(word) for word in words if is_inside(word) and os.path.isdir(word)} - {Path()}:
+    for folder in {Path(word) for word in words | paths if is_inside(word) and os.path.isdir(word)} - {Path()}:
         parts = {path for path in paths if Path(path).is_relative_to(folder) and not (path in words and os.path.isfile(path))}
         if is_bulky(parts):
             bulky |= parts

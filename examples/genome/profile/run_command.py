@@ -15,6 +15,7 @@ import tempfile
 from pathlib import Path
 from typing import IO
 
+from by_products import ByProducts
 from named_paths import (
     appended_files,
     bulky_parts,
@@ -49,9 +50,10 @@ def run(rule: str, shell: str, command: str, inputs: list[str], products: list[s
     options += ["--queue", "--no-base-names", "--find-commands", "--staged", "--stdin=/dev/null", f"--name={rule}"]
     os.makedirs(".snakemake", exist_ok=True)
     fetched = Path(tempfile.mkdtemp(prefix="tidewater-", dir=".snakemake"), "files")
+    by_products = ByProducts(rule, products)
     changing: set[Path] = set()
     for _ in range(MOST_UPLOADS):
-        certain = {*inputs, *extended, *filter(os.path.exists, products)}
+        certain = {*inputs, *extended, *by_products.unchanged(), *filter(os.path.exists, products)}
         shipped = {*certain, *(path for path in named_paths(command, inputs) if os.path.normpath(path) not in appended)}
         unsteady = {path for path in shipped - certain if Path(path) in changing}
         withheld = bulky_parts(command, shipped - certain) | set(filter(is_inside, unsteady))
@@ -64,7 +66,7 @@ def run(rule: str, shell: str, command: str, inputs: list[str], products: list[s
             break
         changing.update(changed, *(path.parents for path in changed))
     deliver_additions(fetched, appended, extended)
-    kept = deliver_all(fetched.resolve(), products, shipped)
+    kept = deliver_all(fetched.resolve(), products, shipped, by_products)
     for place in kept:
         print(f"tidewater: rule {rule} would replace {place}, which is not its output or log; its version is {fetched / place}", file=sys.stderr)
     if not kept:
@@ -131,14 +133,18 @@ def deliver_additions(fetched: Path, appended: set[str], extended: list[str]) ->
         (fetched / name).unlink()
 
 
-def deliver_all(fetched: Path, products: list[str], shipped: set[str]) -> list[Path]:
+def deliver_all(fetched: Path, products: list[str], shipped: set[str], by_products: ByProducts) -> list[Path]:
     """Returns the places that were left as they are. All is judged before any link is made, so that none changes what a path means."""
     declared = [entry(Path(product)) for product in products]
     linkable = declared + [Path(path).resolve() for path in shipped]
     places = sorted(file.relative_to(fetched) for file in fetched.rglob("*"))
     replaceable = {place for place in places if any(map(entry(place).is_relative_to, declared))}
+    own = by_products.unchanged()
+    new = {str(place) for place in places if place not in replaceable and not os.path.lexists(place)}
+    replaceable.update(map(Path, own))
     links = {place: target_of(place, fetched, linkable) for place in places if (fetched / place).is_symlink()}
     kept = [place for place in places if place not in links and not deliver(fetched / place, place, place in replaceable)]
+    by_products.remember((own | new) - set(map(str, kept)))
     return kept + [place for place, target in links.items() if target and not deliver_link(target, place, place in replaceable)]
 
 

@@ -7,7 +7,10 @@ from rig import SCRATCH, Cluster, verdict
 
 write({"tool": "#!/bin/sh\nmkdir -p $1deep; echo new > $1deep/new.txt\n", "results/deep/old.txt": "", "db/deep/key": "42\n", "Snakefile": """
 rule all:
-    input: "names", "read", "size"
+    input: "names", "read", "size", "letters"
+rule letters:
+    output: "letters"
+    shell: "echo red | grep -o 'r[a-z]*' > {output}"
 rule write:
     output: "results/deep/new.txt"
     shell: "./tool results/ $PWD"

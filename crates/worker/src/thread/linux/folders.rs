@@ -286,6 +286,13 @@ impl Thread {
                 self.state.process.tree.hide_input(&path, &self.program.files.inputs);
                 Ok(0)
             }
+            (Node::Folder(_), true)
+                if path.starts_with(JOB_FOLDER) && self.behaves_as(Behaviour::V3) =>
+            {
+                self.state.process.tree.hide_folder(&path);
+                self.note_changed_name(&path);
+                Ok(0)
+            }
             // As a compressor does once it has finished.
             (Node::Input(_), false)
                 if self.is_writable(&path) && self.behaves_as(Behaviour::V2) =>

@@ -165,6 +165,7 @@ impl Tree {
             "/dev/stdout" => Node::Stdout,
             "/dev/stderr" => Node::Stderr,
             "/" | "/job" | "/tmp" | "/dev" => Node::Folder(path.into()),
+            _ if self.hidden.contains(path) => return None,
             _ if self.below(&format!("{path}/"), inputs, true).next().is_some() => {
                 Node::Folder(path.into())
             }
@@ -172,7 +173,6 @@ impl Tree {
                 Entry::Folder => Node::Folder(path.into()),
                 Entry::Link(target) => Node::Link { path: path.into(), target: target[..].into() },
                 Entry::Withheld => Node::Withheld,
-                Entry::File(_) if self.hidden.contains(path) => return None,
                 Entry::File(_) => Node::Input(inputs.in_image(path)?),
             },
         })
@@ -302,6 +302,11 @@ impl Tree {
         {
             self.hidden.insert(path.into());
         }
+    }
+
+    /// For an input folder in which nothing is left.
+    pub fn hide_folder(&mut self, path: &str) {
+        self.hidden.insert(path.into());
     }
 
     pub fn create_nameless(&mut self) -> u64 {
