@@ -8,6 +8,10 @@
 #include <unistd.h>
 
 static int64_t child(void *argument, size_t len) { return usleep(*(long *)argument * 1000), (int64_t)len; }
+static int64_t helper(void *argument, size_t len) {
+    char go, *volatile own = malloc((*(long *)argument << 10) + 1);
+    return !own || tw_recv(&go, 1, NULL) ? 3 : 8;
+}
 static void *nap(void *it) { return usleep(300000), it; }
 static long dive(long depth) {
     volatile char frame[65536];
@@ -70,6 +74,13 @@ int main(int count, char **words) {
             FILE *file = fopen(name, "a");
             for (long left = n; file && left; left--) if (fwrite(block, sizeof block, 1, file) != 1) file = NULL;
             if (!file || fclose(file)) return perror("write"), 5;
+        }
+        ON("pool") {
+            tw_thread children[n];
+            long kib = piece >> 10;
+            for (long nth = 0; nth < n; nth++) if (usleep(20000), tw_spawn(helper, &kib, sizeof kib, children + nth)) return 3;
+            for (long nth = 0; nth < n; nth++) tw_send(children[nth], "", 1);
+            for (int64_t nth = 0, result; nth < n; nth++) if (tw_join(children[nth], &result) || result != 8) return 7;
         }
         ON("spawn") {
             tw_thread children[n];

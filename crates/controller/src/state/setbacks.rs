@@ -82,7 +82,9 @@ impl State {
     /// Threads of the job in this session are about to be given up for lost. What they were granted since they
     /// were last saved is in no log, so they will ask for it anew.
     pub(super) fn keep_quota(&mut self, job: JobId, seat: Seat) {
-        let Some(birth_bytes) = self.jobs.get(&job).map(|it| it.submission.job.birth_bytes) else {
+        // One that gives way stays on disk until others have had its quota.
+        let known = self.jobs.get(&job).filter(|it| it.history.giving_way.is_none());
+        let Some(birth_bytes) = known.map(|it| it.submission.job.birth_bytes) else {
             return;
         };
         let load = self.nodes[&seat.node].report.jobs.iter().find(|load| load.job == job);

@@ -70,6 +70,11 @@ pub struct Room {
     not_before: Option<Instant>,
     /// Why the controller last refused, unless it has granted since.
     refusal: Option<String>,
+    /// The last request was for a message that does not fit, and so was the one that was refused.
+    asked_for_message: bool,
+    refused_message: bool,
+    /// The controller has put such a request off. It forgets one that is not soon repeated, and a sender's retries are far apart.
+    is_put_off: bool,
     /// When it last tried to grow, the node had more for it than its tenant's quota did.
     lacks_quota: bool,
     is_pressed: bool,
@@ -377,7 +382,9 @@ impl Session {
         let spare = Amount::bytes(purse.spare().bytes);
         let short = |bytes| Amount::bytes(growth.takes(bytes)) - spare;
         let need = short(growth.least_bytes.min(most_bytes));
-        let is_essential = self.room(job).is_some_and(|it| it.message_bytes() > it.bytes());
+        let room = self.room(job)?;
+        room.asked_for_message = room.message_bytes() > room.bytes();
+        let is_essential = room.asked_for_message;
         Some(Want {
             tenant,
             job,
@@ -392,9 +399,12 @@ impl Session {
     pub fn on_mail_grant(&mut self, job: JobId, grant: Option<Grant>) {
         self.grow_mail_room(job);
         let Some(room) = self.room(job) else { return };
+        room.is_put_off = room.asked_for_message && matches!(grant, Some(Grant::Later(_)) | None);
         match grant {
             Some(Grant::Granted(_)) => return room.refusal = None,
-            Some(Grant::Refused(why)) => room.refusal = Some(why),
+            Some(Grant::Refused(why)) => {
+                (room.refusal, room.refused_message) = (Some(why), room.asked_for_message);
+            }
             Some(Grant::Later(_)) | None => {}
         }
         room.not_before = Some(Instant::now() + RETRY);
@@ -420,7 +430,7 @@ impl Session {
         }
         let waited = now - *room.hopeless_since.get_or_insert(now);
         let why = match &room.refusal {
-            Some(why) if waited > QUOTA_PATIENCE => why.clone(),
+            Some(why) if room.refused_message && waited > QUOTA_PATIENCE => why.clone(),
             None if is_in_vain && free_bytes == 0 => {
                 format!("{name} has {} for mail, and no more could be made", Size(room.bytes()))
             }
@@ -434,9 +444,12 @@ impl Session {
         }
     }
 
-    /// Takes back the room that workers have stopped using.
+    /// Takes back the room that workers have stopped using, and repeats the requests that were put off.
     pub fn trim_mail_rooms(&mut self, now: Instant) {
         for job in Vec::from_iter(self.jobs.keys().copied()) {
+            if self.room(job).is_some_and(|it| it.is_put_off && it.message_bytes() > it.bytes()) {
+                self.seek_mail_room(job, now);
+            }
             let is_fenced = self.fence.is_fenced();
             let hosted = self.hosted(job);
             let unreceived_bytes = unreceived_bytes(hosted);
