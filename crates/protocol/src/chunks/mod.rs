@@ -98,6 +98,5 @@ pub fn checksum(bytes: &[u8]) -> u64 {
 
 /// The storage that is kept for a thread whose results fit in what is free. It has some to grow in.
 pub fn reserved_bytes(wanted_bytes: u64, free_bytes: u64) -> u64 {
-    let rest = free_bytes - wanted_bytes;
-    wanted_bytes + (wanted_bytes / 4).clamp(rest / 256, rest / 16)
+    wanted_bytes + wanted_bytes.min(free_bytes - wanted_bytes) / 16
 }

@@ -19,6 +19,7 @@ use tidewater_protocol::wire::worker::Event;
 
 /// Room is left for so much printing, as of why the write failed.
 const LAST_WORDS_BYTES: u64 = 16 << 10;
+const PRINTING_DIVISOR: u64 = 64;
 /// The controllers' records add less than this part to a file.
 const FRAMING_DIVISOR: u64 = 1024;
 const RECORD_BYTES: u64 = 32;
@@ -97,7 +98,8 @@ impl Thread {
         }
         let is_stored = !is_new_result
             && self.system.chunks.as_ref().is_some_and(|it| it.cache.has_stored(file));
-        let bytes = with_overhead(self.delivery_bytes() + more_bytes);
+        let bytes = self.delivery_bytes() + more_bytes;
+        let bytes = bytes + bytes / FRAMING_DIVISOR + self.room_for_printing(first_free_bytes);
         let assumed_bytes = (first_free_bytes / 2).saturating_sub(self.io.output_bytes());
         let unasked_bytes =
             assumed_bytes.min(first_free_bytes / UNASKED_DIVISOR.max(2 * self.io.ranks()));
@@ -118,6 +120,13 @@ impl Thread {
         };
         (limit.unchecked_bytes, limit.counted_side_bytes) = (more_bytes + spare_bytes, side_bytes);
         Ok(more_bytes)
+    }
+
+    /// Many ranks get less each. One that prints much gets more, so that it need not ask after every line.
+    fn room_for_printing(&self, first_free_bytes: u64) -> u64 {
+        let share_bytes = (first_free_bytes / PRINTING_DIVISOR).checked_div(self.io.ranks() - 1);
+        LAST_WORDS_BYTES.min(share_bytes.unwrap_or(u64::MAX))
+            + self.io.output_bytes() / PRINTING_DIVISOR
     }
 
     pub(super) fn refuse_for_storage(&mut self, free_bytes: u64) -> Outcome<()> {
@@ -141,7 +150,8 @@ impl Thread {
         let may_leave_garbage = freed_bytes >= CHUNK_BYTES
             && self.system.chunks.is_some()
             && self.program.job.storage_bytes.is_some();
-        if kept_bytes < before || may_leave_garbage {
+        // A replay does not ask again for the room that it took later.
+        if (kept_bytes < before || may_leave_garbage) && !self.io.is_replaying_an_answer() {
             let kept_bytes = kept_bytes.max(self.unstored_bytes());
             fx.events.push(Event::Chunks(ChunkEvent::ReturnRoom { kept_bytes }));
         }
