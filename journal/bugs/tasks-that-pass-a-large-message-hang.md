@@ -8,6 +8,6 @@
 
 **Fix.** The node repeats such a request itself. A job that has waited for ten seconds is not counted on to release its peak. Nothing is kept for a job that gives way. With only the second of these, 3 of 8 runs still hung, and with the first two, 1 of 8.
 
-**Test.** `tests/cases/queue/tasks-that-pass-a-large-message-hang.py`.
+**Test.** `tests/cases/queue/tasks-that-pass-a-large-message-hang.py`, `tests/cases/queue/crash-as-a-job-gives-way-hangs-its-tenant.py`.
 
 **Cost.** Such a deadlock lasts ten seconds. The test is a race, and is not made certain.

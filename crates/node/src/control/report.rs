@@ -129,7 +129,7 @@ impl Session {
             load.runnable += f64::from(unborn || is_served);
             load.unsaved_for = load.unsaved_for.max(thread.copy.saving.age().unwrap_or_default());
             load.unsaved_threads += u64::from(thread.copy.saving.is_stuck);
-            load.awaits_checkpoint |= thread.copy.saving.is_awaited();
+            load.awaits_checkpoint |= thread.copy.saving.is_long_awaited();
             load.lacks_disk |= thread.copy.saving.lacks_room();
             load.file_waits += u64::from(thread.copy.wishes.chunks.is_held_up());
             load.memory_bytes += thread.copy.charge_bytes;

@@ -17,13 +17,15 @@ pub struct Claim {
 
 impl Tenant {
     /// A job's growth is kept free for it. A blocked job could not use that, so it may be overtaken
-    /// by as much as it would leave over.
+    /// by as much as it would leave over, until only the overtakers keep it out.
     pub fn allow_for(&mut self, mut claims: Vec<Claim>) {
         claims.sort_by_key(|it| Reverse(it.since));
         let (mut overtaken_by, mut most) = (Amount::ZERO, self.left);
         for Claim { held, growth, is_blocked, is_from_queue, .. } in claims {
             let kept = if is_blocked { Amount::ZERO } else { growth };
-            if is_blocked {
+            if is_blocked && growth.fits_in(self.left + overtaken_by) {
+                most = Amount::ZERO;
+            } else if is_blocked {
                 most = most.at_most(self.quota - (held + growth + overtaken_by));
             }
             if is_from_queue {

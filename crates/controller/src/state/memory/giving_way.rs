@@ -1,7 +1,8 @@
 //! Ends a deadlock among a tenant's jobs that wait for one another's quota or room.
 //!
 //! One of them is put on disk, where it counts for no quota, and comes back once it fits with what it
-//! had asked for. So each return is followed by a grant, and the jobs cannot trade places for ever.
+//! had asked for. So each return is followed by a grant, and the jobs cannot trade places for ever. One that
+//! gave way in no deadlock may also return to quota that nobody else wants.
 //!
 //! Invariant: a job is counted again before any of its threads is resumed to run.
 
@@ -34,6 +35,7 @@ impl State {
                 needs.sort_by_key(|it| self.jobs[&it.0].history.start.map(|it| it.serial));
                 for (job, need) in self.ledger.jobs_in_the_way(tenant, &needs, self.now) {
                     self.give_way(job, need);
+                    self.memory.yielded_at.insert(job, self.now);
                 }
             }
         }
@@ -124,10 +126,23 @@ impl State {
         let mut oldest_first = Vec::from_iter(jobs);
         oldest_first.sort_by_key(|it| it.0);
         for (_, job, need) in oldest_first {
-            if self.ledger.may_come_back(job, need) {
+            if self.ledger.may_come_back(job, need) || self.may_try_without_more(job, need) {
                 self.bring_back(job);
             }
         }
+        let is_away =
+            |job: &JobId| self.jobs.get(job).is_some_and(|it| it.history.giving_way.is_some());
+        self.memory.yielded_at.retain(|job, _| is_away(job));
+    }
+
+    /// A job that was in no deadlock may have other threads, which would free what it had asked for.
+    fn may_try_without_more(&mut self, job: JobId, need: Amount) -> bool {
+        let asked = self.jobs[&job].history.giving_way.unwrap_or_default();
+        self.memory.yielded_at.get(&job).is_some_and(|&at| self.now >= at + STARVED_AFTER)
+            && self.directory.tally(job).is_some_and(|it| it.living > 1)
+            && !self.is_on_its_way_to_disk(job)
+            && self.ledger.waiting_for_quota_beside(job).is_empty()
+            && self.ledger.may_come_back(job, need - asked)
     }
 
     /// The quota that the job waits for, if it has given way and nothing else keeps it on disk.

@@ -40,6 +40,8 @@ pub(super) struct Memory {
     hopeless: BTreeSet<(JobId, NodeId)>,
     /// Jobs that were to give way, and for which the disks had no room.
     too_large_for_disks: BTreeSet<JobId>,
+    /// When jobs gave way that were in no deadlock.
+    yielded_at: BTreeMap<JobId, Duration>,
     /// Since when each job has had a thread that lacks room on the nodes.
     lacks_room_since: BTreeMap<JobId, Duration>,
     /// See [`Snapshot::too_large_for_now`].

@@ -46,6 +46,7 @@ const BATCH_BYTES: u64 = 32 << 20;
 const LOOK_AHEAD: usize = 256;
 /// Timed checkpoints come due in steps, and so share their streams, buffers, kernel threads and syncs.
 const STEPS_IN_A_PERIOD: u32 = 32;
+const LONG_WAIT: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(100);
 /// How long a holder that has failed us is passed over, though the controller thinks it well.
 const SHUNNED_FOR: Duration = Duration::from_secs(10);
@@ -67,6 +68,7 @@ pub struct State {
 pub struct Schedule {
     /// That one is wanted, and whether urgently.
     wanted: Option<bool>,
+    awaited_since: Option<Instant>,
     queued: [bool; 2],
     /// When the last confirmed checkpoint was captured, or the thread was born.
     last: Option<Instant>,
@@ -136,6 +138,11 @@ impl Schedule {
         self.wanted.max(self.captured.and_then(|captured| captured.wanted)) == Some(true)
     }
 
+    /// Whether it has been blocked for longer than sound disks take over a small checkpoint.
+    pub fn is_long_awaited(&self) -> bool {
+        self.is_awaited() && self.awaited_since.is_some_and(|it| it.elapsed() > LONG_WAIT)
+    }
+
     pub fn obstacle(&self, roster: &Roster) -> Option<Obstacle> {
         roster.obstacle(|node| !self.too_full.contains(&node))
     }
@@ -154,6 +161,9 @@ impl Schedule {
     }
 
     pub fn want(&mut self, urgent: bool) {
+        if urgent && !self.is_awaited() {
+            self.awaited_since = Some(Instant::now());
+        }
         self.wanted = self.wanted.max(Some(urgent));
     }
 
