@@ -12,4 +12,4 @@
 
 **Cost.** Under a limit, such a thread calls the leader now and then, and for each new chunk within 20 MiB of the limit. The record grew.
 
-**What failed.** Refusing as soon as the changed chunks do not fit was not built, since a file that is rewritten in place would count twice.
+**What failed.** Refusing as soon as the changed chunks do not fit was not built, since a file that is rewritten in place would count twice. The first fix still counted such chunks, and writes to a file's blocks, so a tester found that updates in place crawled. Neither is counted now.

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""A result of 120 MiB is rewritten in place at random, under a limit of 190 MiB. No write may be refused, though the file would not fit twice."""
+"""A result of 120 MiB is rewritten in place at random, under a limit of 190 MiB. No write may be refused, though the file would not fit twice.
+Nor may each of the million wait for the leader or the disks, which would take over half an hour."""
 from rig import SCRATCH, Cluster, build, verdict
 
 (SCRATCH / "rewrite.c").write_text(r"""
@@ -10,7 +11,7 @@ static char bytes[1 << 20];
 int main(void) {
     int file = open("result", O_RDWR | O_CREAT, 0644);
     for (long mib = 0; mib < 120; mib++) if (write(file, memset(bytes, 1, sizeof bytes), sizeof bytes) != sizeof bytes) return 1;
-    for (long step = 0; step < 120; step++) if (pwrite(file, "\2", 1, step * 49 % 120 << 20) != 1) return 2;
+    for (long step = 0; step < 1000000; step++) if (pwrite(file, "\2", 1, step * 49 % 120 << 20) != 1) return 2;
 }
 """)
 with Cluster(nodes=2, cpus=1) as cluster:

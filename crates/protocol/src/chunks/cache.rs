@@ -113,6 +113,10 @@ impl<M> Cache<M> {
         self.tables.get(&file).is_some_and(|table| !table.is_empty())
     }
 
+    pub fn has_stored_at(&self, place: Place) -> bool {
+        self.tables.get(&place.file).is_some_and(|table| table.get(&place.index).is_some())
+    }
+
     pub fn dirty_frames(&self, file: u64) -> usize {
         self.frames
             .iter()

@@ -6,18 +6,22 @@
 use super::storage_limit::with_overhead;
 use crate::thread::{Outcome, Stop, Thread};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::ops::Range;
-use tidewater_protocol::chunks::{CHUNK_BYTES, MOST_FLUSHES, reserved_bytes};
+use tidewater_protocol::chunks::{CHUNK_BYTES, MOST_FLUSHES, Place, reserved_bytes};
 use tidewater_protocol::thread_io::Effects;
 
 /// A flush needs room for those that may follow it, so it is begun while this much is left.
 const MARGIN_BYTES: u64 = (MOST_FLUSHES as u64 + 4) * CHUNK_BYTES;
+const MOST_SHORT_CHUNKS: usize = 256;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct ChangedChunks {
     /// So many more may change before the leader is asked again.
     spare: u64,
     check: Check,
+    /// Those that have been stored without zeros at their ends. Once it is full, any may have been.
+    short: BTreeSet<Place>,
 }
 
 /// How far the write in hand has come. It changes the cache as it waits, so nothing may be decided twice.
@@ -53,6 +57,22 @@ impl Thread {
         outcome
     }
 
+    pub(super) fn note_flush(&mut self, place: Place, len: u64) {
+        let is_limited = self.first_free_storage().is_some();
+        let short = &mut self.system.additions.changed_chunks.short;
+        if is_limited && len < CHUNK_BYTES && short.len() < MOST_SHORT_CHUNKS {
+            short.insert(place);
+        }
+    }
+
+    /// Changing such a chunk takes no room, since a delivery is not charged for the one that it replaces.
+    fn is_stored_whole(&self, place: Place) -> bool {
+        let short = &self.system.additions.changed_chunks.short;
+        short.len() < MOST_SHORT_CHUNKS
+            && !short.contains(&place)
+            && self.system.chunks.as_ref().is_some_and(|it| it.cache.has_stored_at(place))
+    }
+
     pub(super) fn is_large_write_under_way(&self) -> bool {
         !matches!(self.system.additions.changed_chunks.check, Check::Due)
     }
@@ -86,12 +106,21 @@ impl Thread {
         range: Range<u64>,
         fx: &mut Effects,
     ) -> Outcome<Check> {
-        let indexes = range.start / CHUNK_BYTES..range.end.div_ceil(CHUNK_BYTES);
-        let (mut new, mut old, mut is_one_stream) = (indexes.end - indexes.start, 0, true);
-        for (place, is_spent) in self.chunks().cache.changed() {
+        let start = range.start.max(self.contents(file).capacity());
+        if start >= range.end {
+            return Ok(Check::Passed);
+        }
+        let indexes = start / CHUNK_BYTES..range.end.div_ceil(CHUNK_BYTES);
+        let takes_room = |index| !self.is_stored_whole(Place { file, index });
+        let mut new = indexes.clone().filter(|&it| takes_room(it)).count() as u64;
+        let (mut old, mut is_one_stream) = (0, true);
+        for (place, is_spent) in self.system.chunks.iter().flat_map(|it| it.cache.changed()) {
             let is_written = place.file == file && indexes.contains(&place.index);
-            (new, old) = (new - u64::from(is_written), old + 1);
+            (new, old) = (new - u64::from(is_written && takes_room(place.index)), old + 1);
             is_one_stream &= is_written || is_spent;
+        }
+        if new == 0 {
+            return Ok(Check::Passed);
         }
         let spare = &mut self.system.additions.changed_chunks.spare;
         let is_reserved = new <= std::mem::replace(spare, spare.saturating_sub(new));
@@ -102,7 +131,12 @@ impl Thread {
         {
             return Ok(Check::Passed);
         }
+        let results = BTreeSet::from_iter(self.files_to_deliver());
+        let replacing = (self.system.chunks.iter().flat_map(|it| it.cache.changed()))
+            .filter(|&(place, _)| results.contains(&place.file) && self.is_stored_whole(place))
+            .count() as u64;
         let bytes = with_overhead(self.delivery_bytes() + new * CHUNK_BYTES);
+        let bytes = bytes.saturating_sub(replacing * CHUNK_BYTES);
         let free_bytes = self.ask_for_free_storage(bytes, fx)?;
         let is_short = bytes + MARGIN_BYTES > free_bytes;
         self.system.additions.changed_chunks.spare =

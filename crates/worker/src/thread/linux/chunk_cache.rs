@@ -244,6 +244,7 @@ impl Thread {
         if cache.has_batch() {
             self.send_flushes(fx);
         }
+        self.note_flush(place, len as u64);
     }
 
     fn send_flushes(&mut self, fx: &mut Effects) {
