@@ -6,8 +6,8 @@
 
 **Cause.** A task looked for its earlier file only with a suffix on the last part of its name.
 
-**Fix.** If its name clashes within its array, it also looks with a suffix on each folder.
+**Fix.** It also looks with a suffix on each folder. At first it did so only if its name clashed within its array, which a second tester got round. That now holds only in S3.
 
-**Test.** `tests/cases/connectors/rerun-leaves-its-old-file-in-a-renamed-folder.py`.
+**Test.** `tests/cases/connectors/rerun-leaves-its-old-file-in-a-renamed-folder.py`, and `rerun-leaves-a-stale-result-beside-an-empty-folder.py` beside it.
 
-**Cost.** One more call for each folder of such a name.
+**Cost.** One more call for each folder in the name of a task's file.

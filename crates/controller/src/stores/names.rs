@@ -179,8 +179,9 @@ impl Publisher<'_> {
         taken: &OutputNames,
     ) -> Result<Candidate<'a>> {
         let alone = Candidate::new(name, &name.alone);
-        // In this array it met other tasks' files, so it may not come by the folder that it was given before.
-        let folders = 0..if name.alone == name.among_tasks { 0 } else { alone.last_part() };
+        // What kept it from its own folder before may not be in its way now.
+        let may_have_moved = name.alone != name.among_tasks || self.folder.bucket().is_none();
+        let folders = 0..if may_have_moved { alone.last_part() } else { 0 };
         let in_other_folders =
             Vec::from_iter(folders.map(|part| (alone.clone().set_apart(part), &*name.suffix)));
         let mut places = vec![

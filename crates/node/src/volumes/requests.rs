@@ -229,7 +229,9 @@ impl Session {
         let tell = async move |owner: Owner| {
             let is_heard =
                 matches!(owner.ask(VolumeOp::ReturnRoom { kept_bytes }).await, VolumeReply::Done);
-            sleep(if is_heard { RETRY / 10 } else { RETRY }).await;
+            if !is_heard {
+                sleep(RETRY).await;
+            }
             is_heard
         };
         self.work_on_chunks(key, tell, move |session, is_heard| {
@@ -250,7 +252,9 @@ impl Session {
                 _ => None,
             };
             // A program may ignore refusals, and the leader serves all tenants.
-            sleep(if free_bytes.is_some() { RETRY / 10 } else { RETRY }).await;
+            if free_bytes < Some(wanted_bytes) {
+                sleep(if free_bytes.is_some() { RETRY / 10 } else { RETRY }).await;
+            }
             free_bytes
         };
         self.work_on_chunks(key, ask, move |session, free_bytes| {
