@@ -10,9 +10,9 @@ from rig import Cluster, cannot_tell, until, verdict
 with Cluster(nodes=2, cpus=2) as cluster:
     must(cluster, "tenant", "set", "default", "--max-memory", "400MiB")
     submit(cluster, "--name lasting", "map-mib 60 sleep-ms 100000000")
-    first = submit(cluster, "--queue --name A", "map-mib 200 sleep-ms 4000 map-mib 110")
-    second = submit(cluster, "--queue --name B", "map-mib 100 sleep-ms 4000 map-mib 110 sleep-ms 10000")
-    CONTROL or submit(cluster, "--queue --name later", "sleep-ms 9000 map-mib 350")
+    first = submit(cluster, "--queue --name A", "map-mib 200 sleep-ms 12000 map-mib 110")
+    second = submit(cluster, "--queue --name B", "map-mib 100 sleep-ms 12000 map-mib 110 sleep-ms 10000")
+    CONTROL or submit(cluster, "--queue --name later", "sleep-ms 17000 map-mib 350")
     until(lambda: "made way" in (info(cluster, first)["waiting"] or ""), 90) or cannot_tell("A did not give way")
     must(cluster, "wait", second)
     status = cluster.call("wait", first, limit=70)[0]

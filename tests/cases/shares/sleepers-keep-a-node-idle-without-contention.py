@@ -3,6 +3,7 @@
 another share the third. They are due a node each, which one exchange by way of the disk would give. CONTROL=1 adds a third tenant's
 tiny busy threads, so that the cluster counts as contended."""
 # Expected to fail.
+# Runs alone.
 from share_rig import *
 
 with Shared([0.2] * 3, {"sleepy": 1, "busy": 8, "tiny": 1}, memory="256MiB") as cluster:
@@ -11,7 +12,7 @@ with Shared([0.2] * 3, {"sleepy": 1, "busy": 8, "tiny": 1}, memory="256MiB") as 
     time.sleep(10)
     cluster.must("undrain", "node2")
     busy = cluster.submit("busy", 2, "spin", 75, flags=["--reserve", "76MiB"])
-    if not until(lambda: cluster.places(busy) == {"node2": 2}, 3):
+    if not until(lambda: cluster.places(busy) == {"node2": 2}, 30):
         cannot_tell("the busy threads did not start on one node")
     if CONTROL:
         cluster.submit("tiny", 3, "spin", 0)

@@ -3,6 +3,7 @@
 But the light tenant has two more threads, which wait on disk. The heavy one is due 0.3 CPUs, so it must get onto the first node.
 CONTROL=1 leaves those threads suspended by their user."""
 # Expected to fail.
+# Runs alone.
 from share_rig import *
 
 RESERVE = ["--reserve", "76MiB"]
@@ -20,7 +21,7 @@ def try_a_cluster():
         time.sleep(10)
         cluster.must("undrain", "node1")
         heavy = cluster.submit("heavy", 2, "spin", 75, flags=RESERVE)
-        if not until(lambda: cluster.places(heavy) == {"node1": 2}, 3):
+        if not until(lambda: cluster.places(heavy) == {"node1": 2}, 30):
             cannot_tell("the heavy tenant did not start on the small node")
         for job in [] if CONTROL else waiters:
             cluster.must("resume", job)
