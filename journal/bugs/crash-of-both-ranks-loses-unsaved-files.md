@@ -12,4 +12,4 @@
 
 **Cost.** An entry has a new field. Threads with no files are restored, where they were written off.
 
-**What is left.** A replay gives up after waiting 20 s for one message. A child's exit is not sent again. A sender that has moved since its stop does not resend.
+**What is left.** A replay gives up after waiting 20 s for one message (`promises/slow-senders-replay-is-given-up.py`), and no fix for that was tried. A child's exit is not sent again. A sender that has moved since its stop does not resend.

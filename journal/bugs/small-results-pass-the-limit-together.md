@@ -8,8 +8,8 @@
 
 **Fix.** The leader keeps room for a thread that asks (`reserved_storage.rs`), and counts it against the tenant's other threads and chunks. A thread asks from 1/256 of the room on, and returns the room of what it deletes. A delivery uses its reservation up.
 
-**Test.** `tests/cases/files/small-results-pass-the-limit-together.py`.
+**Test.** `tests/cases/files/small-results-pass-the-limit-together.py`. `delivery-stops-at-a-lowered-limit.py` covers the refusal at delivery, which that case no longer reaches.
 
 **Cost.** Under a limit, a thread calls the leader each time its results grow by a sixteenth, and more often near the limit. It waits while there is no leader. A program that does nothing but replace a 1 MiB result, under 100 MiB, ran about seven times slower. Putting returns off would mend that, but would refuse other threads for files that are gone. Scratch files in the job's folder count against other threads while they last.
 
-**What is left.** Neither printed output, uploads nor results below the threshold heed reservations.
+**What is left.** Neither printed output, uploads nor results below the threshold heed reservations (`files/printing-takes-a-results-reserve.py`). No fix for that was tried.

@@ -8,10 +8,10 @@
 
 **Fix.** In a shared folder it is compared with every array that published, by name and time. When an array is removed, its tenant's record keeps when it ran and which indices succeeded. Any other index leaves files of that time alone.
 
-Two simpler rules were rejected. Marks beside every file would litter local folders. Replacing no unmarked file would leave a nightly array's old results under the plain names for ever, with status 0.
+Two simpler rules were rejected without being built. Marks beside every file would litter local folders. Replacing no unmarked file would leave a nightly array's old results under the plain names for ever, with status 0.
 
 **Test.** In `tests/cases`: `clients/moved-folder-forgets-its-tasks.py`, `operator/rerun-replaces-a-removed-arrays-result.py`.
 
 **Cost.** A tenant's record has a new field. A user's own file that was written while a removed array ran can be taken for a task's, and a new result then gets a suffix.
 
-**What is left.** Nothing tells a user's file from a result that has lost both mark and time, or whose array was removed before the upgrade.
+**What is left.** Nothing tells a user's file from a result that has lost both mark and time, or whose array was removed before the upgrade (`clients/copied-folder-loses-marks-and-times.py`).
