@@ -10,4 +10,4 @@
 
 **Test.** `tests/cases/clients/background-function-tears-a-list.py`.
 
-**Cost.** Such a job needs `--stdin -` if it does read over 1 MiB. A parent that is no shell is still trusted to wait.
+**Cost.** Such a job needs `--stdin -` if it does read over 1 MiB, even if the other child never reads: `long-pipe-is-unsent-beside-a-harmless-child.py` is expected to fail. Ignoring older children was rejected, since `wait -n` lets a loop go on when one ends. A parent that is no shell is still trusted to wait.

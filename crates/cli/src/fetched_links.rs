@@ -114,10 +114,12 @@ impl<'a> Links<'a> {
         self.said.contains_key(name)
     }
 
-    /// Whether an input may have been named by way of this local link.
+    /// Whether an input may have been named by way of this local link or mirror.
     pub fn leads_to_input(&self, link: &Path) -> bool {
         let mut ways = self.inputs.values().flat_map(|it| it.ancestors());
-        ways.any(|it| it.file_name() == link.file_name() && it.is_symlink())
+        ways.any(|it| {
+            it.file_name() == link.file_name() && it.canonicalize().ok() == link.canonicalize().ok()
+        })
     }
 
     /// For a name that led nowhere: the place of the nearest folder above it, and the way from there.
@@ -159,7 +161,10 @@ impl<'a> Links<'a> {
     }
 
     fn inputs_below(&self, folder: &Name) -> impl Iterator<Item = (&Path, &PathBuf)> {
-        let inputs = self.inputs.range(folder.path.clone()..).filter(|it| *it.0 != folder.path);
+        let inputs = self
+            .inputs
+            .range(folder.path.clone()..)
+            .filter(|it| Some(it.1) != self.inputs.get(&folder.path));
         inputs.map_while(|(path, source)| Some((path.strip_prefix(&folder.path).ok()?, source)))
     }
 

@@ -23,6 +23,12 @@ impl Launch {
             paths.extend(names.second.map(|it| (it, source.clone())));
             paths.insert(names.listed, source);
         }
+        for given in &self.withheld {
+            paths.insert(
+                join(JOB_FOLDER, given),
+                path::absolute(given).map_err(Error::file(given))?,
+            );
+        }
         Ok(paths)
     }
 }

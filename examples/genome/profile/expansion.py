@@ -13,6 +13,8 @@ BACKQUOTED = re.compile(rf"`((?:{'|'.join(SPELLERS)})\b[^`]*)`")
 WORD = re.compile(rf"""(?:{SUBSTITUTION}|'[^']*'|"(?:{SUBSTITUTION}|\\.|[^"\\])*"|\\.|[^\s;&|<>()`'"\\])+""")
 COMPUTED = re.compile(r"[$<>]\(|`|\$$")
 TIMEOUT_S = 120
+# The job has a scratch folder of its own, so these name nothing here.
+SCRATCH_VARIABLES = ("TMPDIR", "TMP", "TEMPDIR", "TEMP")
 # A word may have been cut out wrongly, so this shell can run nothing else, and redirect nothing.
 SCRIPT = r"""
 mapfile -d '' _words
@@ -46,6 +48,7 @@ def expanded(command: str, matches_patterns: bool = False) -> set[str]:
         for path in filter(None, map(shutil.which, SPELLERS)):
             os.symlink(os.path.abspath(path), os.path.join(programs, os.path.basename(path)))
         variables = {name: value for name, value in os.environ.items() if not name.startswith("TIDEWATER_")} | {"PATH": programs}
+        variables |= dict.fromkeys(SCRATCH_VARIABLES, os.devnull)
         # One that fails must not leave `/*` of its word.
         text = "".join(re.sub(SUBSTITUTION, lambda it: f"{it[0][:-1]} || echo /dev/null)", word) + "\0" for word in words)
         said = subprocess.run([bash, "-pruc" if matches_patterns else "-prufc", SCRIPT], input=os.fsencode(text), env=variables, capture_output=True, timeout=TIMEOUT_S, check=False)

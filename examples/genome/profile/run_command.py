@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import filecmp
+import itertools
 import json
 import os
 import re
@@ -16,6 +17,7 @@ from pathlib import Path
 from typing import IO
 
 from by_products import ByProducts
+from expansion import SCRATCH_VARIABLES
 from named_paths import (
     appended_files,
     bulky_parts,
@@ -26,11 +28,8 @@ from named_paths import (
     words_of,
 )
 
-SCRATCH_VARIABLES = ("TMPDIR", "TMP", "TEMPDIR", "TEMP")
 STATUS_OF_TIDEWATER = 125
 MOST_UPLOADS = 5
-# The job says here how long each file was before it added to that. Other rules may add to it too.
-LENGTHS = "tidewater-lengths"
 
 
 def run(rule: str, shell: str, command: str, inputs: list[str], products: list[str]) -> int:
@@ -43,7 +42,8 @@ def run(rule: str, shell: str, command: str, inputs: list[str], products: list[s
     preparation = f"mkdir -p -- {shlex.join(sorted(folders))} || exit; "
     # An edit that changes nothing makes these the job's own, to which it can add.
     preparation += f"sed -i '' -- {shlex.join(begun)} || exit; " if begun else ""
-    preparation += f"stat -c %s -- {shlex.join(extended)} > {LENGTHS} || exit; " if extended else ""
+    # Other rules may add to these too, so the job first prints how long its copies are.
+    preparation += f"stat -c %s -- {shlex.join(extended)} || exit; " if extended else ""
 
     options = [f"--env={name}" for name in os.environ if not name.startswith("TIDEWATER_") and name not in ("PWD", "OLDPWD")]
     options += [f"--env={name}=/tmp" for name in SCRATCH_VARIABLES]
@@ -59,13 +59,13 @@ def run(rule: str, shell: str, command: str, inputs: list[str], products: list[s
         withheld = bulky_parts(command, shipped - certain) | set(filter(is_inside, unsteady))
         shipped -= namesakes(words, unsteady) - withheld
         before = versions(shipped)
-        status = run_with_all_it_needs(options, shipped, withheld, shell, preparation + command, fetched)
+        status, lengths = run_with_all_it_needs(options, shipped, withheld, shell, preparation + command, fetched, len(extended))
         # Another rule may have changed a file while that was uploaded. The job may do without it.
         changed = {Path(path) for path, _ in before.items() ^ versions(shipped).items()}
         if status != STATUS_OF_TIDEWATER or fetched.exists() or not changed:
             break
         changing.update(changed, *(path.parents for path in changed))
-    deliver_additions(fetched, appended, extended)
+    deliver_additions(fetched, dict.fromkeys(appended - set(extended), 0) | dict(zip(extended, map(int, lengths))))
     kept = deliver_all(fetched.resolve(), products, shipped, by_products)
     for place in kept:
         print(f"tidewater: rule {rule} would replace {place}, which is not its output or log; its version is {fetched / place}", file=sys.stderr)
@@ -74,10 +74,10 @@ def run(rule: str, shell: str, command: str, inputs: list[str], products: list[s
     return status or int(bool(kept))
 
 
-def run_with_all_it_needs(options: list[str], shipped: set[str], withheld: set[str], shell: str, command: str, fetched: Path) -> int:
+def run_with_all_it_needs(options: list[str], shipped: set[str], withheld: set[str], shell: str, command: str, fetched: Path, own_lines: int) -> tuple[int, list[bytes]]:
     """Only running it shows that `tar -z` executes gzip, or that a tool reads the folder that it names.
 
-    Such a job is stopped there, and nothing of it is kept, so it can start again.
+    Such a job is stopped there, and nothing of it is kept, so it can start again. Its first `own_lines` are returned, and not shown.
     """
     added: set[str] = set()
     while True:
@@ -88,8 +88,9 @@ def run_with_all_it_needs(options: list[str], shipped: set[str], withheld: set[s
             lacks_input = bool(withheld) and any(path.startswith("/job/") for path in needed)
             if status != 127 or not lacks_input and (needed <= added or any(path.endswith(".py") for path in needed)):
                 printed.seek(0)
+                head = list(itertools.islice(printed, own_lines))
                 shutil.copyfileobj(printed, sys.stdout.buffer)
-                return status
+                return status, head
         if lacks_input:
             withheld = set()
         else:
@@ -111,15 +112,11 @@ def attend(words: list[str], printed: IO[bytes]) -> tuple[int, set[str]]:
     return job.returncode, needed
 
 
-def deliver_additions(fetched: Path, appended: set[str], extended: list[str]) -> None:
+def deliver_additions(fetched: Path, lengths: dict[str, int]) -> None:
     """Adds to each local file what the job added to its copy. One that it changed otherwise is left in `fetched`."""
     def is_plain(name: str) -> bool:
         return (fetched / name).is_file() and (fetched / name).resolve() == fetched.resolve() / name
 
-    lengths = dict.fromkeys(appended - set(extended), 0)
-    if is_plain(LENGTHS):
-        lengths.update(zip(extended, map(int, (fetched / LENGTHS).read_text().split())))
-        (fetched / LENGTHS).unlink()
     for name in filter(is_plain, lengths):
         if os.path.isfile(name):
             with open(fetched / name, "rb") as jobs, open(name, "rb") as local:

@@ -5,11 +5,15 @@
 
 use super::{DRAFT, Fetch};
 use crate::fetched_links::Name;
+use rustix::fs::{XattrFlags, lgetxattr, lsetxattr};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 use tidewater_client::path_from;
 use tidewater_model::{api::OutputFile, output_names::OutputNames};
+
+/// A mirror's extended attribute, which names its job. Mirrors are never merged.
+const MIRROR_MARK: &str = "user.tidewater.mirror";
 
 impl Fetch<'_> {
     /// Makes `name` in `folder` lead to `end`. Returns `None` if it is left out.
@@ -54,12 +58,20 @@ impl Fetch<'_> {
         name: &str,
     ) -> io::Result<PathBuf> {
         let wanted = folder.join(name);
-        if self.folders.is_users(&wanted) {
+        let (job, maker) = (self.job.to_string(), maker_of_mirror(&wanted));
+        let is_replaceable = (wanted.is_symlink() || maker.is_some()) && has_only_links(&wanted);
+        if wanted.is_symlink() && wanted.is_dir() && self.links.is_all_in(end, &wanted, self.dir) {
+            return Ok(wanted);
+        } else if self.overwrite && is_replaceable && !self.links.leads_to_input(&wanted) {
+            // It follows no link.
+            fs::remove_dir_all(&wanted)?;
+        } else if fs::symlink_metadata(&wanted).is_ok() && maker.as_deref() != Some(job.as_bytes())
+        {
             return self.mirror(end, is_absolute, folder, &self.beside(name));
-        } else if self.overwrite && wanted.is_symlink() && !self.links.leads_to_input(&wanted) {
-            fs::remove_file(&wanted)?;
         }
         let path = self.enter(folder, name, OutputFile::USUAL_FOLDER_MODE)?;
+        // On a disk without such attributes, a later mirror goes beside this one.
+        _ = lsetxattr(&path, MIRROR_MARK, job.as_bytes(), XattrFlags::empty());
         let place = path.strip_prefix(self.dir).map_err(io::Error::other)?;
         self.mirrors.insert(end.clone(), place.into());
         let (mut names, is_users) = (OutputNames::default(), self.folders.is_users(&path));
@@ -94,4 +106,15 @@ impl Fetch<'_> {
     fn is_users(&self, place: &Path) -> bool {
         self.folders.is_users(&self.dir.join(".").join(place))
     }
+}
+
+fn maker_of_mirror(path: &Path) -> Option<Vec<u8>> {
+    let mut job = [0; 64];
+    lgetxattr(path, MIRROR_MARK, &mut job).ok().map(|len| job[..len].into())
+}
+
+fn has_only_links(path: &Path) -> bool {
+    path.is_symlink()
+        || fs::read_dir(path)
+            .is_ok_and(|mut all| all.all(|it| it.is_ok_and(|it| has_only_links(&it.path()))))
 }

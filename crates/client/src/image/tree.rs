@@ -1,7 +1,7 @@
 //! Lists files of this machine in a manifest, with every folder and link on the way to each.
 
 use super::{Files, executable::Executable};
-use crate::{Error, JOB_FOLDER};
+use crate::{Error, JOB_FOLDER, join_path};
 use std::fs;
 use std::path::{Component, Path, PathBuf};
 use tidewater_model::image::{Attributes, CODE, DATA, Entry, Manifest};
@@ -80,7 +80,21 @@ impl Tree {
 
     /// Lists the names in `path` at `place`, if that is in the job's folder. Every file is withheld.
     pub fn withhold_input(&mut self, path: &Path, place: &Path) {
-        let mut entry = if path.is_dir() { Entry::Folder } else { Entry::Withheld };
+        self.withhold_below(path, place, &[]);
+    }
+
+    /// As in an input, a link stays one if it leads into one of the `roots`, which are real paths with their places.
+    fn withhold_below(&mut self, path: &Path, place: &Path, roots: &[(&Path, &Path)]) {
+        let real =
+            (roots.is_empty() || path.is_symlink()).then(|| path.canonicalize().ok()).flatten();
+        let target = roots
+            .iter()
+            .find_map(|(root, at)| Some(join_path(at, real.as_ref()?.strip_prefix(root).ok()?)));
+        let mut entry = match &target {
+            Some(target) => Entry::Link(target.to_string_lossy().into()),
+            None if path.is_dir() => Entry::Folder,
+            None => Entry::Withheld,
+        };
         for place in place
             .ancestors()
             .take_while(|it| it.parent().is_some_and(|it| it.starts_with(JOB_FOLDER)))
@@ -90,8 +104,14 @@ impl Tree {
             self.manifest.folders.entry(folder.into()).or_default().insert(name.into(), entry);
             entry = Entry::Folder;
         }
-        for inner in fs::read_dir(path).into_iter().flatten().flatten() {
-            self.withhold_input(&inner.path(), &place.join(inner.file_name()));
+        if target.is_none()
+            && let Ok(entries) = fs::read_dir(path)
+        {
+            let roots =
+                Vec::from_iter(roots.iter().copied().chain(real.as_deref().map(|it| (it, place))));
+            for inner in entries.flatten() {
+                self.withhold_below(&inner.path(), &place.join(inner.file_name()), &roots);
+            }
         }
     }
 

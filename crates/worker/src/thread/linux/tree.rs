@@ -249,8 +249,9 @@ impl Tree {
     pub fn is_withheld_input(&self, path: &str, inputs: &Inputs) -> bool {
         let entry = || inputs.image.as_ref()?.manifest.entry(path);
         path.starts_with(JOB_FOLDER)
-            && entry() == Some(&Entry::Withheld)
-            && self.find(path, inputs) == Some(Node::Withheld)
+            && matches!(entry(), Some(Entry::Withheld | Entry::Link(_)))
+            && !self.made.contains_key(path)
+            && inputs.tree.get(path).is_none()
     }
 
     /// Such a name is not listed. If it is a file's, it is free for whatever the thread makes.
