@@ -70,11 +70,11 @@ impl State {
                     false => VolumeReply::Closed,
                 }
             }
-            &VolumeOp::FindRoom { wanted_bytes } => {
+            &VolumeOp::FindRoom { wanted_bytes, replaced_bytes } => {
                 let limit = self.storage_limit(tenant).unwrap_or(u64::MAX);
                 let taken_bytes =
                     self.reserved_by_others(writer).saturating_add(self.storage_bytes(tenant));
-                let free_bytes = limit.saturating_sub(taken_bytes);
+                let free_bytes = limit.saturating_sub(taken_bytes.saturating_sub(replaced_bytes));
                 if wanted_bytes <= free_bytes {
                     let for_results = reserved_bytes(wanted_bytes, free_bytes);
                     self.reserve_storage(writer, |it| ReservedStorage { for_results, ..it });

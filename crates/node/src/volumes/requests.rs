@@ -41,6 +41,7 @@ pub struct Requests {
     is_releasing: bool,
     /// The storage that the thread has asked after.
     wanted_bytes: Option<u64>,
+    replaced_bytes: u64,
     /// What it still needs of the storage that is kept for it, until the leader knows.
     kept_bytes: Option<u64>,
     is_finding_room: bool,
@@ -78,7 +79,9 @@ impl Requests {
                 self.stores.extend(new);
                 self.stores.truncate(MOST_FLUSHES);
             }
-            ChunkEvent::FindRoom { wanted_bytes } => self.wanted_bytes = Some(wanted_bytes),
+            ChunkEvent::FindRoom { wanted_bytes, replaced_bytes } => {
+                (self.wanted_bytes, self.replaced_bytes) = (Some(wanted_bytes), replaced_bytes)
+            }
             ChunkEvent::ReturnRoom { kept_bytes } => self.kept_bytes = Some(kept_bytes),
             ChunkEvent::Load { new, wanted } => {
                 self.loads.extend(new);
@@ -246,8 +249,9 @@ impl Session {
             return;
         };
         requests.is_finding_room = true;
+        let op = VolumeOp::FindRoom { wanted_bytes, replaced_bytes: requests.replaced_bytes };
         let ask = async move |owner: Owner| {
-            let free_bytes = match owner.ask(VolumeOp::FindRoom { wanted_bytes }).await {
+            let free_bytes = match owner.ask(op).await {
                 VolumeReply::Room { free_bytes } => Some(free_bytes),
                 _ => None,
             };

@@ -16,7 +16,8 @@ pub enum ChunkEvent {
     Load { new: Vec<ChunkId>, wanted: Vec<ChunkId> },
     /// How much more may it store? If that is less than is wanted, garbage is released first.
     /// If it is enough, [some](crate::chunks::reserved_bytes) is kept for the thread.
-    FindRoom { wanted_bytes: u64 },
+    /// It is about to drop chunks of `replaced_bytes`, whose room counts as free.
+    FindRoom { wanted_bytes: u64, replaced_bytes: u64 },
     /// The thread has deleted something, so keep no more than this, and expect garbage. It has no answer.
     ReturnRoom { kept_bytes: u64 },
 }
@@ -79,6 +80,7 @@ pub enum VolumeOp {
     /// See [`ChunkEvent::FindRoom`].
     FindRoom {
         wanted_bytes: u64,
+        replaced_bytes: u64,
     },
     ReturnRoom {
         kept_bytes: u64,

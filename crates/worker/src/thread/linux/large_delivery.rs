@@ -41,7 +41,9 @@ impl Thread {
     pub(super) fn unstored_bytes(&self) -> u64 {
         let files = BTreeSet::from_iter(self.files_to_deliver());
         let is_any_large = files.iter().any(|&file| self.has_chunks(file));
-        let Some(chunks) = self.system.chunks.as_ref().filter(|_| is_any_large) else { return 0 };
+        let Some(chunks) = self.system.chunks.as_ref().filter(|_| is_any_large) else {
+            return self.reserved_storage_bytes();
+        };
         let contents = self.files_to_deliver().map(|file| &self.state.process.tree.contents[&file]);
         let in_blocks: u64 = contents.map(|it| it.len.min(it.capacity())).sum();
         let frames = if matches!(self.state.next, Next::Exit(_)) {

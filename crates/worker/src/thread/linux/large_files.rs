@@ -194,7 +194,9 @@ impl Thread {
         let (capacity, len) = (self.contents(file).capacity(), self.contents(file).len);
         let end = end.min(len).next_multiple_of(PAGE_BYTES);
         if end > capacity {
-            let outcome = self.copy_to_new_block(file, capacity..end, fx);
+            let outcome = self
+                .copy_to_new_block(file, capacity..end, fx)
+                .and_then(|()| self.keep_storage_of_chunks(file, capacity..end, fx));
             let (CallProgress { block, .. }, outcome) = self.end_progress(outcome)?;
             if outcome.is_err() {
                 block.into_iter().try_for_each(|block| self.space.free_block(block))?;

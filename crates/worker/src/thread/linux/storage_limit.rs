@@ -197,13 +197,55 @@ impl Thread {
     }
 
     pub(super) fn ask_for_free_storage(&mut self, wanted_bytes: u64, fx: &mut Effects) -> Outcome {
+        self.ask_for_room(wanted_bytes, 0, fx)
+    }
+
+    /// This part of the file is about to be in memory alone, and keeps the storage that its chunks took.
+    pub(super) fn keep_storage_of_chunks(
+        &mut self,
+        file: u64,
+        part: Range<u64>,
+        fx: &mut Effects,
+    ) -> Outcome<()> {
+        if self.first_free_storage().is_none() || self.files_to_deliver().all(|it| it != file) {
+            return Ok(());
+        }
+        let indexes = part.start / CHUNK_BYTES..part.end.div_ceil(CHUNK_BYTES);
+        let stored =
+            indexes.filter(|&index| self.chunks().cache.has_stored_at(Place { file, index }));
+        let replaced_bytes = stored.count() as u64 * CHUNK_BYTES;
+        if replaced_bytes > 0 {
+            let more_bytes =
+                replaced_bytes.min(self.contents(file).len - self.bytes_in_memory(file));
+            let bytes = with_overhead(self.delivery_bytes() + more_bytes);
+            let free_bytes = self.ask_for_room(bytes, replaced_bytes, fx)?;
+            if bytes <= free_bytes {
+                let limit = &mut self.system.additions.storage_limit;
+                limit.reserved_bytes = reserved_bytes(bytes, free_bytes);
+                limit.unchecked_bytes = limit.reserved_bytes - bytes;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn reserved_storage_bytes(&self) -> u64 {
+        self.system.additions.storage_limit.reserved_bytes
+    }
+
+    fn ask_for_room(
+        &mut self,
+        wanted_bytes: u64,
+        replaced_bytes: u64,
+        fx: &mut Effects,
+    ) -> Outcome {
         let limit = &mut self.system.additions.storage_limit;
         let heard_bytes = match limit.answer {
             _ if self.io.is_replaying_an_answer() => 0,
             Some(answer) => ready(answer)?.saturating_sub(self.io.unstored_output_bytes()),
             None => {
                 limit.answer = Some(Poll::Pending);
-                fx.events.push(Event::Chunks(ChunkEvent::FindRoom { wanted_bytes }));
+                fx.events
+                    .push(Event::Chunks(ChunkEvent::FindRoom { wanted_bytes, replaced_bytes }));
                 return Err(Stop::Blocked);
             }
         };
