@@ -10,9 +10,9 @@ from rig import Cluster, cannot_tell, until, verdict
 
 with Cluster(nodes=3, cpus=2) as cluster:
     must(cluster, "tenant", "set", "default", "--max-memory", "400MiB")
-    large = submit(cluster, "--queue --name large", "hold-mib 150 sleep-ms 12000 map-mib 240")
+    large = submit(cluster, "--queue --name large", "hold-mib 150 sleep-ms 4000 map-mib 240")
     for _ in range(2):
-        submit(cluster, "--queue --name small", "map-mib 100 sleep-ms 12000 map-mib 100 sleep-ms 3000")
+        submit(cluster, "--queue --name small", "map-mib 100 sleep-ms 4000 map-mib 100 sleep-ms 3000")
     node = until(lambda: next((it["node"] for it in cluster.listing("threads", large)), None), 60)
     deadline = time.time() + 90
     while "gives way" not in cluster.log("head0"):

@@ -79,7 +79,7 @@ impl State {
         if gives_way {
             let free = self.ledger.left(tenant) + self.ledger.releasable(Some(tenant));
             let more_bytes = self.ledger.mail_room_of(job).bytes.max(LEAST_MAIL_BYTES);
-            self.give_way(job, Amount::bytes(their_bytes.min(free.bytes + more_bytes)));
+            self.give_way(job, Amount::bytes(free.bytes + more_bytes));
         }
         gives_way
     }
