@@ -162,6 +162,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Threads on full nodes never changed places](bugs/full-nodes-never-swap-threads.md)
 - [A coupled job that was held up was taken for a free one](bugs/stalled-job-seems-free.md)
 - [A coupled borrower was packed on machines that its ranks could not divide](bugs/ranks-are-packed-unevenly.md)
+- [Sleepers keep nodes idle while no tenant contends](bugs/sleepers-keep-a-node-idle.md)
 - [A move for memory left a coupled job uneven](bugs/rank-takes-a-new-jobs-room.md)
 - [A thread on disk took the room that was made for a move](bugs/waiting-thread-takes-a-detours-room.md)
 - [A coupled job that was ending never replaced a lost copy](bugs/ending-job-keeps-one-copy.md)

@@ -91,9 +91,24 @@ Six more runs in turn logged every order, with the seeds 1285194872 to 128519487
 | threads moved in the spike after its first 3 s | 74, 66, 47 | 34, 81, 82 |
 | of those, by this rule | | 0, 0, 4 |
 
-So neither difference held, and this time the late lapses were the release's. All the other moves are by the old rule that evens out what threads are due, and all are the owner's. Most come from 33 s on,
+In this variant the late lapses were the release's. All the other moves are by the old rule that evens out what threads are due, and all are the owner's. Most come from 33 s on,
 when its shots end and are replaced. Both late lapses fell in that time. On the model, 16 seeds had 268 such moves, and 259 with this rule and the later changes to weights and placing turned off.
 
 On four nodes this rule does make about half of the owner's moves. Some gain little, since any tenant that is 3% off sets the least gain, even one of short jobs that no move can help. Leaving such
 tenants out was tried, and not kept: the rule moved 4 and 7 threads where it had moved 6 and 3, and two more of the model's 21 seeds passed their ceilings.
 All five of those small runs had late lapses, and regrew after 7 s or not at all. They were not compared with 8d25f939.
+
+The full spike then ran in turn once more, with the three earlier seeds. The host withheld 93 and 241 CPU seconds from the first pair, and at most 8 from the other runs.
+
+| | 8d25f939 | e25c96d7 |
+|---|---|---|
+| `net_handover_s` | 1.92, 1.82, 1.92 | 52, 1.82, 40 |
+| `net_lapses` | 0.016, 0.018, 0.021 | 0.064, 0.013, 0.016 |
+| `regrow_s` | 2.12, 1.92, 1.87 | 2.13, 2.33, 1.93 |
+| `fair_error` | 0.062, 0.074, 0.069 | 0.101, 0.060, 0.073 |
+| `useful_work` | 0.826, 0.887, 0.880 | 0.791, 0.783, 0.822 |
+| threads moved in the spike after its first 3 s | 41, 36, 54 | 134, 53, 137 |
+| this rule's orders in the whole run | | 0, 0, 2 |
+
+**So the regression is real at full size, and is not fixed.** This rule's orders are not its cause, so undoing it would not help. The extra moves first showed after 301b70b2, which has two suspects: the far greater weight of a tenant that is owed
+(`haste`, in `weights.rs`), and the veto on evening out while weights are failing (`keep_if_harmless`, in `balance.rs`). On the model only the first changes the count of moves. Neither was tried alone on real processes.

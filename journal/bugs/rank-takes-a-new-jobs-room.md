@@ -12,4 +12,4 @@
 
 **Cost.** Such a move can come 1.5 s later.
 
-**What is left.** Nothing undoes an uneven layout in full memory, and threads that take over 1.5 s to ask can still cause one. So the case is still expected to fail.
+**What is left.** Nothing undoes an uneven layout in full memory, and threads that take over 1.5 s to ask can still cause one. Of five full runs, one passed. The other four shared their cores with other programs: all were 13 to 19% short, though none by an uneven layout, and in one the job ended up on disk. So the case is still expected to fail.

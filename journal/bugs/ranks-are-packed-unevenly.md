@@ -12,4 +12,4 @@
 
 **Cost.** Such a borrower frees no machine.
 
-**What failed.** Reckoning with the average machine gave 0.135 to 0.157 in five variants, and each took seed 1, whose machines are unlike, to 0.57. Asking only once the tenant is short left 0.180. So the rule was chosen among seven on these very seeds.
+**What failed.** Reckoning with the average machine gave 0.135 to 0.157 in five variants, and each took seed 1, whose machines are unlike, to 0.57. Asking only once the tenant is short left 0.180. So the rule was chosen among seven on these very seeds. Of 300 other loads, 122 miss P4, where 121 did.
