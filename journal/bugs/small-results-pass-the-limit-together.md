@@ -10,6 +10,6 @@
 
 **Test.** `tests/cases/files/small-results-pass-the-limit-together.py`. `delivery-stops-at-a-lowered-limit.py` covers the refusal at delivery, which that case no longer reaches.
 
-**Cost.** Under a limit, a thread calls the leader each time its results grow by a sixteenth, and more often near the limit. It waits while there is no leader. A program that does nothing but replace a 1 MiB result, under 100 MiB, ran about seven times slower. Putting returns off would mend that, but would refuse other threads for files that are gone. Scratch files in the job's folder count against other threads while they last.
+**Cost.** Under a limit, a thread calls the leader each time its results grow by a sixteenth, and more often near the limit. It waits while there is no leader. A program that does nothing but replace a 1 MiB result, under 100 MiB, ran about seven times slower. So a job that has shrunk its results eight times keeps up to 1/32 of the room, which others may then be refused. Larger results still call the leader with each save. Scratch files in the job's folder count against other threads while they last.
 
 **What is left.** Neither printed output, uploads nor results below the threshold heed reservations (`files/printing-takes-a-results-reserve.py`). No fix for that was tried.

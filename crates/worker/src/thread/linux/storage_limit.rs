@@ -27,6 +27,9 @@ const RECORD_BYTES: u64 = 32;
 const NEW_FILE_BYTES: u64 = 1024;
 /// Results need no reservation while they are within this part of the tenant's room.
 const UNASKED_DIVISOR: u64 = 256;
+/// Threads that have shrunk their results so often will grow them again. Together they may keep this part of the room for that.
+const HABITUAL_SHRINKS: u64 = 8;
+const REUSED_DIVISOR: u64 = 32;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct StorageLimit {
@@ -39,6 +42,8 @@ pub(super) struct StorageLimit {
     /// What the leader keeps for it, and by how much its files have shrunk since that was last compared with them.
     reserved_bytes: u64,
     freed_bytes: u64,
+    /// How often it has had room to return.
+    shrinks: u64,
     #[serde(skip)]
     pub answer: Option<Poll<u64>>,
 }
@@ -103,7 +108,13 @@ impl Thread {
         let assumed_bytes = (first_free_bytes / 2).saturating_sub(self.io.output_bytes());
         let unasked_bytes =
             assumed_bytes.min(first_free_bytes / UNASKED_DIVISOR.max(2 * self.io.ranks()));
-        if bytes > unasked_bytes
+        // Storing a chunk may have lowered its reservation.
+        let sure_bytes = if self.system.chunks.is_none() {
+            self.system.additions.storage_limit.reserved_bytes
+        } else {
+            0
+        };
+        if bytes > unasked_bytes.max(sure_bytes)
             && !is_stored
             && (is_new_result || self.files_to_deliver().any(|it| it == file))
         {
@@ -144,7 +155,13 @@ impl Thread {
         let (before, mut kept_bytes) = (limit.reserved_bytes, limit.reserved_bytes);
         if before > 0 && limit.freed_bytes >= before / 8 {
             kept_bytes = before.min(with_overhead(self.delivery_bytes()));
+            let reused_bytes =
+                self.first_free_storage().unwrap_or(0) / REUSED_DIVISOR / self.io.ranks();
             let limit = &mut self.system.additions.storage_limit;
+            limit.shrinks += u64::from(before - kept_bytes >= before / 8);
+            if limit.shrinks > HABITUAL_SHRINKS && before - kept_bytes <= reused_bytes {
+                kept_bytes = before;
+            }
             (limit.reserved_bytes, limit.unchecked_bytes, limit.freed_bytes) = (kept_bytes, 0, 0);
         }
         let may_leave_garbage = freed_bytes >= CHUNK_BYTES
