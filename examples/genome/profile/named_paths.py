@@ -51,9 +51,9 @@ def named_paths(command: str, inputs: list[str]) -> list[str]:
 
 
 def appended_files(command: str) -> set[str]:
-    """Those in the workflow's folder to which the command only adds."""
+    """Those in the workflow's folder to which the command only adds. A link would be a copy in the job, apart from its target."""
     appended, replaced = ({os.path.normpath(it) for it in pattern.findall(THIS_FOLDER.sub(r"\1", command))} for pattern in (APPENDED, REPLACED))
-    return set(filter(is_inside, appended - replaced))
+    return {path for path in appended - replaced if is_inside(path) and not os.path.islink(path)}
 
 
 def is_inside(path: str) -> bool:
