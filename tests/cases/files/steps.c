@@ -1,4 +1,4 @@
-/* Carries out its arguments: w NAME MIB appends until refused, m NAME maps, u NAME unlinks, r FROM TO renames, t NAME MIB truncates, s sleeps. */
+/* Carries out its arguments: w NAME MIB appends until refused, m NAME maps, u NAME unlinks, l FROM TO links, r FROM TO renames, t NAME MIB truncates, s sleeps. */
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -18,6 +18,7 @@ int main(int count, char **w) {
         }
         if (op == 'm' && mmap(0, lseek(file, 0, SEEK_END), PROT_READ, MAP_SHARED, file, 0) == MAP_FAILED) puts("no map");
         if (op == 'u') unlink(name);
+        if (op == 'l' && link(name, *++w)) puts("no link");
         if (op == 'r') rename(name, *++w);
         if (op == 't' && truncate(name, atol(*++w) << 20)) return 1;
         if (op == 's') puts("asleep"), sleep(3600);

@@ -4,6 +4,7 @@
 //! and store nothing, so they reserve room. Where that runs short, all is stored, which may take less.
 
 use super::storage_limit::with_overhead;
+use super::tree::Node;
 use crate::thread::{Outcome, Stop, Thread};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -111,7 +112,8 @@ impl Thread {
             return Ok(Check::Passed);
         }
         let indexes = start / CHUNK_BYTES..range.end.div_ceil(CHUNK_BYTES);
-        let takes_room = |index| !self.is_stored_whole(Place { file, index });
+        let names = u64::from(self.modes.names(&Node::Written(file)).max(1));
+        let takes_room = |index| names > 1 || !self.is_stored_whole(Place { file, index });
         let mut new = indexes.clone().filter(|&it| takes_room(it)).count() as u64;
         let (mut old, mut is_one_stream) = (0, true);
         for (place, is_spent) in self.system.chunks.iter().flat_map(|it| it.cache.changed()) {
@@ -122,11 +124,11 @@ impl Thread {
         if new == 0 {
             return Ok(Check::Passed);
         }
+        let new = new * names;
         let spare = &mut self.system.additions.changed_chunks.spare;
         let is_reserved = new <= std::mem::replace(spare, spare.saturating_sub(new));
         if is_reserved
-            || is_one_stream
-            || old + new <= MOST_FLUSHES as u64
+            || names == 1 && (is_one_stream || old + new <= MOST_FLUSHES as u64)
             || self.files_to_deliver().all(|it| it != file)
         {
             return Ok(Check::Passed);

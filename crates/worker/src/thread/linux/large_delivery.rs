@@ -52,7 +52,11 @@ impl Thread {
             let to_come = MOST_FLUSHES.min(self.most_frames());
             chunks.cache.unflushed(|file| files.contains(&file)) + to_come
         };
-        in_blocks + (frames as u64 + 1) * CHUNK_BYTES
+        // Each further name of a file gets a copy of them.
+        let dirty = |file| if self.has_chunks(file) { chunks.cache.dirty_frames(file) } else { 0 };
+        let copies = self.files_to_deliver().map(dirty).sum::<usize>()
+            - files.iter().copied().map(dirty).sum::<usize>();
+        in_blocks + ((frames + copies) as u64 + 1) * CHUNK_BYTES
     }
 
     fn files_to_store(&self) -> impl Iterator<Item = u64> {
