@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What failed.** Checking that part as growth refused a right program, whose exit turns the zeros into holes. About one in 20 random mixes of links, mappings and truncations under a tight limit also fails as it delivers. Neither that check nor keeping a mapped file's blocks at its exit mended those, and their cause is unknown.
+**What failed.** Checking that part as growth refused a right program, whose exit turns the zeros into holes. About one in 20 random mixes of links, mappings and truncations under a tight limit also fails as it delivers. Neither that check nor keeping a mapped file's blocks at its exit mended those. One ends by mapping a large file with three names, whose chunks had counted once and whose memory counts for each. Another is unexplained.
