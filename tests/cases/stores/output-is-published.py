@@ -42,7 +42,7 @@ with allowing(Cluster(), proxy.endpoint) as cluster:
 
         status, _, err = cluster.call("run", f"--output={url}/failed", *SHELL, "printf half > a; exit 3")
         demand(status == 3, err)
-        cluster.call(*err.split("`")[1].split()[1:], f"--output-dir={folder.name}-here")
+        cluster.call(*err.split("`")[-2].split()[1:], f"--output-dir={folder.name}-here")
         holds(folder / "failed", {})
         holds(SCRATCH / f"{folder.name}-here", {"a": "half"})
 
