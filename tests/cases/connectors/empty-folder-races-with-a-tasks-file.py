@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Even tasks leave files, and odd ones empty folders of the same names. One keeps each name, and the others get suffixes (STORES.md, Publishing; D6).
+"""Even tasks leave files, and odd ones empty folders of the same names. One keeps each name, and the others get suffixes (STORES.md, Publishing).
 With CONTROL=1 the tasks run one at a time."""
 from connector_rig import CONTROL, SHARED, allowing
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Needs root.
 """On NFS, a user puts new data in place with `mv data data.old; mv new data`, and only then submits a job. The nodes still have `data` in their
-caches of names. The job must read the new data, or fail by name (D3). With CONTROL=1 the user first waits until those caches have run out."""
+caches of names. The job must read the new data, or fail by name. With CONTROL=1 the user first waits until those caches have run out."""
 from connector_rig import CONTROL, SHARED
 from nfs_rig import SERVER, nfs_cluster
 

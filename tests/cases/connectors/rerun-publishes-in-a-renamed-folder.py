@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Needs root.
 """On NFS, a user keeps a job's results with `mv out kept`, and runs it again. The nodes still have `out` in their caches of names.
-The new file must be in `out`, and `kept` must stay as it was (D5). With CONTROL=1 the user first waits until those caches have run out."""
+The new file must be in `out`, and `kept` must stay as it was. With CONTROL=1 the user first waits until those caches have run out."""
 from connector_rig import CONTROL, SHARED, contents
 from nfs_rig import SERVER, nfs_cluster
 

@@ -1,4 +1,4 @@
-"""A job with an input in a shared folder is submitted while the nodes reboot. Only the leader's clock is wrong, by five minutes (F13, D3).
+"""A job with an input in a shared folder is submitted while the nodes reboot. Only the leader's clock is wrong, by five minutes.
 
 If it is behind, an input that nobody touches must not fail the job. With AHEAD=1, one that is rewritten after the submission must.
 """

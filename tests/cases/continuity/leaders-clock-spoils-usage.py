@@ -1,4 +1,4 @@
-"""The leader's clock is a year ahead for one job, and is put right. `usage --since` must then leave out old jobs again (F13, Q12)."""
+"""The leader's clock is a year ahead for one job, and is put right. `usage --since` must then leave out old jobs again."""
 import time
 
 from rig import cannot_tell, verdict

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One node of two is away for 45 s. On the other, rank 0 sends rank 1 a byte, and both return 0.
 
-The job should succeed, at the latest when the node is back (F1, F14, S4). CONTROL=1 brings it back after 15 s. With NODES=4, three are away.
+The job should succeed, at the latest when the node is back. CONTROL=1 brings it back after 15 s. With NODES=4, three are away.
 """
 import os
 from pathlib import Path

@@ -1,7 +1,7 @@
 # Needs root.
 """The controller's disk is full for 15 s. Meanwhile rank 0 prints why its job must fail, and tells rank 1, which exits. No process is lost.
 
-The job should wait for room, and keep the line (F4, F11, N13). CONTROL=1 leaves the disk alone.
+The job should wait for room, and keep the line. CONTROL=1 leaves the disk alone.
 """
 import time
 

@@ -2,7 +2,7 @@
 # Needs root.
 """A job of 10 s has `--time 27s`. The disk of one of its holders hangs for 25 s, while the job waits in `checkpoint()`.
 
-"While any thread waits for a node, a disk ..., only CPU time counts" (Q4, F14). CONTROL=1 leaves the disk alone.
+"While any thread waits for a node, a disk ..., only CPU time counts". CONTROL=1 leaves the disk alone.
 """
 import subprocess
 import time

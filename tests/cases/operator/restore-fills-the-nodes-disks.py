@@ -2,7 +2,7 @@
 # Expected to fail.
 # Needs root.
 """Large files take 60% of the disks at the backup. They are removed, and a later job's take their place. The restore then follows OPERATIONS,
-with `restored` a link to a roomy disk. The nodes must join, and give the old file (O7). With CONTROL=1 there is no later job."""
+with `restored` a link to a roomy disk. The nodes must join, and give the old file. With CONTROL=1 there is no later job."""
 import backups
 from operator_rig import (
     CONTROL,

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Needs root.
-"""A disk has 40 MiB free, which is just under its reserve, when one chunk on it rots. That must be made again (F17), which takes no
+"""A disk has 40 MiB free, which is just under its reserve, when one chunk on it rots. That must be made again, which takes no
 room, since the slot is written over. With CONTROL=1 the disk is not filled."""
 import shutil
 import time

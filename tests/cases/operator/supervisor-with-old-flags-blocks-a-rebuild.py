@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Expected to fail.
 """head2 is replaced at a new address by the steps in OPERATIONS, and `health` is content. While the operator restarts etcd0 for its new flags,
-the new head loses its disk and comes back. All three machines are up, so the cluster must mend itself (O2, O10).
+the new head loses its disk and comes back. All three machines are up, so the cluster must mend itself.
 With CONTROL=1 etcd1 has been restarted for its new flags already."""
 from operator_rig import CONTROL, stop
 from rig import Cluster, cannot_tell, until, verdict

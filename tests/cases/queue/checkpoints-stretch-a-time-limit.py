@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Runs alone.
-"""`--time` "ends the job ... once it has run for so long" (Q4). No fault, and healthy disks.
+"""`--time` "ends the job ... once it has run for so long". No fault, and healthy disks.
 
 Four ranks poll for ever, with a `checkpoint()` between looks. A limit of 5 s must end them within 15. CONTROL=1 leaves the checkpoints out."""
 import time

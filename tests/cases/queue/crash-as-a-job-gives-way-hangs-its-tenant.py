@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A node restarts while a job on it gives way. All jobs must still end (F1, M9, Q1).
+"""A node restarts while a job on it gives way. All jobs must still end.
 
 Under a quota of 400 MiB three queued jobs wait for one another, and the largest is being put on disk when its node is killed. CONTROL=1 kills it once the job is on disk."""
 import time

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A large job must not starve (QUEUE.md, Q7). No fault.
+"""A large job must not starve (QUEUE.md). No fault.
 
 Quota 400 MiB, a long job of 80, and a long array of 10 MiB tasks of 4 s. A queued job asks for 300 MiB, which fit beside the long job.
 It must get them once the tasks that it found running have ended. CONTROL=1 leaves the long job out."""

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A queued job "waits for" quota that others hold (QUEUE.md, Q1, Q7). No fault.
+"""A queued job "waits for" quota that others hold (QUEUE.md). No fault.
 
 Quota 400 MiB, and a long job of 150. A job's rank 0 works with 150 MiB for 25 s and frees them. Its rank 1 asks for 150 meanwhile, and must have them then.
 A later job asks for 120, of the 100 that are free. CONTROL=1 leaves that one out."""

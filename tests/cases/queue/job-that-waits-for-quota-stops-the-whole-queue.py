@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Queued jobs may overtake a running job that waits for memory, into what it would leave over (QUEUE.md, Q7). No fault.
+"""Queued jobs may overtake a running job that waits for memory, into what it would leave over (QUEUE.md). No fault.
 
 Of 400 MiB, a long job holds 150. A queued job allocates 300, so it waits, and would leave 100 over. A queued job of 1 MiB must still run,
 since 250 MiB are free. CONTROL=1 has the large job wait in the queue, by `--reserve`."""

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Of jobs that would wait for one another's quota, one must give way, even beside a small job that lasts (QUEUE.md, M9). No fault.
+"""Of jobs that would wait for one another's quota, one must give way, even beside a small job that lasts (QUEUE.md). No fault.
 
 A tenant has 200 MiB, and a long job that holds 2 MiB. Two tasks each build 150 MiB from small allocations. CONTROL=1 leaves the long job out."""
 from pathlib import Path

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Tasks that are on disk use no CPU, so they must not keep their tenant's other arrays from idle ones (P4, C9). No fault.
+"""Tasks that are on disk use no CPU, so they must not keep their tenant's other arrays from idle ones (P4). No fault.
 
 A borrower's two tasks are suspended for an owner, which sleeps. All CPUs and 200 MiB are free. The borrower then queues two tasks of
 1 MiB. CONTROL=1 makes the suspended tasks two plain jobs."""

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Tasks that each fit the quota alone must all end, and one that waits must say why (Q1, M9, C9). No fault.
+"""Tasks that each fit the quota alone must all end, and one that waits must say why. No fault.
 
 24 tasks each build 100 MiB from small allocations in 0.5 s, under a quota of 200 MiB. Nearly always one or two are never answered: they
 are shown as running with no reason, their time counts, and all the others wait for them. CONTROL=1 adds `--reserve`, so that none asks."""
