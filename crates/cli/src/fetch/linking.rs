@@ -45,6 +45,10 @@ impl Fetch<'_> {
         } else {
             return Ok(None);
         };
+        let wanted = folder.join(name);
+        if maker_of_mirror(&wanted).is_some() && self.may_replace(&wanted) {
+            fs::remove_dir_all(&wanted)?;
+        }
         let link =
             tempfile::Builder::new().prefix(DRAFT).make_in(folder, |it| symlink(&target, it));
         self.place(link?.into_temp_path(), folder, name).map(Some)
@@ -59,10 +63,9 @@ impl Fetch<'_> {
     ) -> io::Result<PathBuf> {
         let wanted = folder.join(name);
         let (job, maker) = (self.job.to_string(), maker_of_mirror(&wanted));
-        let is_replaceable = (wanted.is_symlink() || maker.is_some()) && has_only_links(&wanted);
         if wanted.is_symlink() && wanted.is_dir() && self.links.is_all_in(end, &wanted, self.dir) {
             return Ok(wanted);
-        } else if self.overwrite && is_replaceable && !self.links.leads_to_input(&wanted) {
+        } else if (wanted.is_symlink() || maker.is_some()) && self.may_replace(&wanted) {
             // It follows no link.
             fs::remove_dir_all(&wanted)?;
         } else if fs::symlink_metadata(&wanted).is_ok() && maker.as_deref() != Some(job.as_bytes())
@@ -73,6 +76,8 @@ impl Fetch<'_> {
         // On a disk without such attributes, a later mirror goes beside this one.
         _ = lsetxattr(&path, MIRROR_MARK, job.as_bytes(), XattrFlags::empty());
         let place = path.strip_prefix(self.dir).map_err(io::Error::other)?;
+        self.all_mirrors.push(self.dir.join(place));
+        let is_outermost = self.mirrors.is_empty();
         self.mirrors.insert(end.clone(), place.into());
         let (mut names, is_users) = (OutputNames::default(), self.folders.is_users(&path));
         for entry in self.links.entries(end) {
@@ -80,7 +85,15 @@ impl Fetch<'_> {
                 self.link(&end.join(&entry), is_absolute, &path, name)?;
             }
         }
+        // A later fetch may replace one mirror, so no other link leads through it.
+        if is_outermost {
+            self.mirrors.clear();
+        }
         Ok(path)
+    }
+
+    fn may_replace(&self, path: &Path) -> bool {
+        self.overwrite && has_only_links(path) && !self.links.leads_to_input(path)
     }
 
     /// Where a link in the folder `here` may lead, if its thread had nothing at its end.

@@ -52,9 +52,19 @@ pub fn files(
     };
     let links = Links::new(&files, inputs);
     files.sort_by_key(|it| (it.task, it.thread, it.link.is_some(), it.is_folder));
-    let (names, folders, mirrors) = Default::default();
-    let mut fetch =
-        Fetch { client, job, dir, overwrite, is_staged, names, folders, links, mirrors };
+    let (names, folders, mirrors, all_mirrors) = Default::default();
+    let mut fetch = Fetch {
+        client,
+        job,
+        dir,
+        overwrite,
+        is_staged,
+        names,
+        folders,
+        links,
+        mirrors,
+        all_mirrors,
+    };
     let new_levels = dir.ancestors().take_while(|it| !it.exists()).count();
     let (mut renamed, mut failures) = (Vec::new(), 0);
     let (mut unnamed, mut unmade) = (files.iter().map(|file| (file, None)), BTreeMap::new());
@@ -85,13 +95,12 @@ pub fn files(
             }
         }
     }
-    let mirrors = Vec::from_iter(fetch.mirrors.values().map(|it| dir.join(it)));
     let inner =
         paths.iter().flat_map(|it| it.ancestors().skip(1).take_while(|it| it.starts_with(dir)));
     let outer = dir.ancestors().take(new_levels + 1).filter(|_| !paths.is_empty());
-    for folder in
-        BTreeSet::from_iter(inner.chain(outer).chain(mirrors.iter().map(PathBuf::as_path)))
-    {
+    for folder in BTreeSet::from_iter(
+        inner.chain(outer).chain(fetch.all_mirrors.iter().map(PathBuf::as_path)),
+    ) {
         sync_folder(folder).with_context(|| folder.display().to_string())?;
     }
     if let Some(example) = renamed.first() {
@@ -117,6 +126,7 @@ struct Fetch<'a> {
     links: Links<'a>,
     /// The place of each folder's [mirror](linking).
     mirrors: BTreeMap<Name, PathBuf>,
+    all_mirrors: Vec<PathBuf>,
 }
 
 struct Way {
