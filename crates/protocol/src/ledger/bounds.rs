@@ -47,7 +47,8 @@ impl Ledger {
 
     /// A job that has lost threads waits for the most that they can have had. An equal part of the least is kept for it.
     fn bound_unseen_losses(&mut self) {
-        let losers = Vec::from_iter(self.regaining.keys().copied());
+        let losers =
+            Vec::from_iter(self.regaining.keys().copied().filter(|it| !self.jobs[&it.1].is_new));
         for &(tenant, id) in &losers {
             let account = &self.accounts[&tenant];
             let Some(bound) = account.bound.filter(|it| it.bytes != ANYTHING.bytes) else {

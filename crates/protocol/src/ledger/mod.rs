@@ -93,6 +93,8 @@ struct JobAccount {
     patient_bytes: u64,
     /// The most that it can have had before a loss which no leader saw.
     bound_bytes: u64,
+    /// This leader admitted it, and so has seen all that it was granted.
+    is_new: bool,
     may_give_way: bool,
 }
 
@@ -280,6 +282,7 @@ impl Ledger {
         let grant = self.answer(asker, &want, birth_bytes, now);
         if let Grant::Granted(_) = grant {
             self.set_job(job, tenant, Entries { born: need, ..Entries::default() }, 0);
+            self.jobs.entry(job).and_modify(|it| it.is_new = true);
         }
         if !matches!(grant, Grant::Later(_)) {
             self.pending.remove(&(tenant, asker));

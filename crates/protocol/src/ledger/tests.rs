@@ -332,6 +332,20 @@ fn a_new_leader_holds_back_only_what_its_predecessors_bound_leaves_for_the_lost(
 }
 
 #[test]
+fn a_job_that_the_new_leader_admitted_waits_for_nothing_that_others_lost() {
+    let mut ledger = ledger();
+    ledger.inherit_bound(TENANT, Amount::bytes(800));
+    ledger.inherit(A, 800);
+    let (old, birth) = (JobId(2), Amount { threads: 1, bytes: 10 });
+    assert_eq!(ledger.admit(JOB, TENANT, 1, 10, NOW), Grant::Granted(birth));
+    ledger.keep_for(JOB, 0);
+    ledger.end_session(A);
+    ledger.take_changed_bounds();
+    ledger.set_job(old, TENANT, entries(Amount::bytes(800)), 0);
+    refusal(ask(&mut ledger, B, 0, 300));
+}
+
+#[test]
 fn children_that_a_lost_threads_log_may_name_are_not_granted_again() {
     let (mut ledger, threads) = (ledger(), |threads| Amount { threads, bytes: 0 });
     let ask = |ledger: &mut Ledger, session, count| {
