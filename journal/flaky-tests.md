@@ -11,6 +11,11 @@ there are cores, and beside disk writers. No limit, seed or workload was changed
 | A job of sleepers displaced a busy one, and a borrower never got down to half the nodes. | The planner took starting threads for busy ones, and bridged with nothing to trade. | Mended in "Bridge only when there is CPU to trade, and shrink nobody for threads that are merely starting". |
 | The test of rot in etcd hung. | When a read had to be repeated, the test waited for bytes that it had already spoilt. | The test was mended. Reading it also showed that a damaged member could answer in place of the sound one after 150 ms, which is now 1 s. |
 | A test signalled an etcd that had no pid file yet. | etcd was serving before its supervisor had written the file. | The tests wait for the file. |
+| A job took 1,088 MiB of a cluster of 1,024. | What its own suspended threads had left free was granted to its others. | The ledger asks whether a job would fit alone at every request, and not only in a full cluster. |
+| In `audit/lose_each_head`, leases lapsed for up to 0.4 s while one controller was stopped. | Requests to all three members of etcd timed out for 10 s. They share one disk, to which two other steps were writing 350 MB/s. That is inferred, and is a second fault. | The step now waits for a quiet disk. Its checks are the same. |
+| `control/defragmentations-take-turns` lost its connection to the API, and `mail/coupled-logs-pass-the-holder` ran out of time. | The suite set aside cores and memory, but not the disk. Up to 21 busy writers ran at once, and all tasks were stalled on the disk for two thirds of the time. | Six run at once. No step was changed. |
+| The first of those lost its connection again, with six writers. | Its setup made 2,100 writes on one connection, which a leader closes when its term ends. So the cap was not enough. That a slow disk ended the term is inferred. | The setup connects again, and now counts only the writes that succeed. |
+| A test of six deaf flooders waited for ever for one's first line. | Each prints, waits 0.2 s and puts its own worker to sleep. By reading, the line is lost if it takes longer than that to store, as it can while the others flood. | The test waits until the node reports all six workers idle, and judges the node's memory 10 s after their submission and 10 s after that report. Other hostile tests have the same 0.2 s. |
 
 ## The lease and large records
 
@@ -120,3 +125,76 @@ These were reproduced with a debug build, on 16 cores at a load of 70 to 170.
 | `cancel-makes-room-for-a-replay`, whose job never ended | A stopped thread had freed its files, but was saved as having yet to deliver them, so each restore crashed its worker. | It keeps them until their delivery is recorded. The case then passed 27 runs in 27. |
 
 The dashboard's test did not fail in 17 runs. `many-trivial-tasks` asks for 250 tasks a second, and got 277 to 434 in six runs on cores of its own, beside a busy disk.
+
+## 100,000 commands under cargo
+
+`stock/many-commands.py` missed its deadline twice in the suite, at 552 and 541 s, and passed in 292 s by itself on a far busier machine. The first guess was shared cores, and cores of its own changed nothing.
+The cause was the `LD_LIBRARY_PATH` that cargo sets, which a job inherits. With it, 2,000 commands took 9.4 s against 5.4, and under 0.3.0 10.7 s against 5.5. The case now drops that variable, and keeps its count and its deadline.
+
+## Seven steps that failed on another machine
+
+One run of the suite failed seven steps that had passed on the machine where they were written.
+
+| what failed | why | what was done |
+|---|---|---|
+| A hostile worker panicked. | It had set a version count to its maximum, and builds for tests check overflows. | The count wraps. |
+| A case crashed in `Path.glob`. | A folder went while it was listed. | It and one more use `glob.glob`, which allows that. |
+| A coupled job got 2.42 of 2.70 CPUs. | Its four cores had lost 0.32 to "other programs", a figure that includes the host's steal and is 0.02 on a calm host. There 0.3.0 and 0.4.0 both get 2.59. | See below. |
+| The audit's `share-many`. | Unknown, since the end of the log no longer had it. Beside builds its worst error was 5.5%, of 10% allowed. | A failed run now ends with a few lines on each failure. |
+| The audit's `restore_with_no_room`. | The jobs that fill the nodes slept for a fixed time, which a slow disk used up. | They wait to be told. |
+| Two cases of publishing. | It was slow on a busy disk, and under throttling. | See [published names](published-names.md). |
+
+The scripts that judge shares took every core to be whole. They were first made to lower the floor by the steal in `/proc/stat`, and then by at most 15%.
+That steal caused the miss is an inference, since the case did not print it apart.
+
+## Edits of tests, checked by someone else
+
+| edit | verdict |
+|---|---|
+| The allowance for steal | Looser. It passed a share of 77%, even on a paced node that could have caught up, and its cap could still fail a right system under a steal of 20%. It is replaced: see below. |
+| `job-on-disk-in-part-deadlocks`, whose owner got the weight 100 | As strict about the deadlock: some ranks must be on disk, and the ring must end in the same time with the owner undisturbed. At equal weights the owner now [owes it turns](memory-turns.md), which would hide the deadlock. `partly-suspended-ring-crawls` has that load. |
+| `fetch-harms-no-file` and `cluster/files.rs`, where status 0 became 125 | As strict. Each still demands one status and the same bytes in every file. |
+| `many-short-pthreads.c`, whose counters became atomic | The same. It demands the same four numbers. |
+| `arbiter-keeps-shares`, which now stops a worker last | As strict. It lost its window with one tenant, and gained one after a kill that demands the same. |
+| `arbiter-stops-cheats`, whose flood goes only to the bells | The floor is the same, and all of the flood now reaches the arbiter. |
+| The arbiter's unit test of blocked runners | Looser by design: its invariants go unchecked for 50 ms after they wake, where it was one tick, since a pass now ends by use of CPU. The shares that follow are judged as before. |
+| `kernel-keeps-shares`, deleted with `--cgroups` | Its check of weights of 4 and 1, to 5% and with 1.9 of 2 cores used, was lost at first. `arbiter-keeps-shares` has it now, over 10 s where it was 6, and with the total less the steal. |
+| `cpu-clock-counts-other-tenants-time`, whose rivals became plain processes | As strict. The kernel still gives two thirds of the core to others, and the bound is the same. |
+| `interrupted-fetch-loses-folders-times` | Stricter in what it compares. If a fetch ends before it can be killed, the case now passes on that whole fetch. |
+| `reader-starts-on-a-full-disk`, whose node has 64 KiB to evict | As strict. That holds no range of 4 MiB. |
+| The verdict on a fleet of whole machines | Looser. It takes the net figures, as pinned nodes do, and needs no `overhead`. The `spike-*-machines` scenarios may also lack `regrow_s`, so they pass if the borrower never grows back. |
+
+No judge can tell a scheduler's miss from the host's while the host steals. Excusing only what the cores could not have given in all would fail a coupled job, which loses a step whenever any core is withheld.
+So there are three outcomes. Only a share within 10% passes, as at first. A shortfall that the steal could explain is listed in the summary as a skipped check, with both figures. Any other miss fails.
+
+## Slow syncs on purpose
+
+Most chance failures had come while syncs were slow, so we made them slow: a preloaded library slept for a random time of up to 80, 100 or 200 ms in each
+`fsync` and `fdatasync` of a member or a client, with scratch in memory, at a load of 100 to 200 on 12 cores. It does not reach etcd, and breaks the cases that hand their environment to a job through Snakemake.
+The ordinary cases that are new in 0.4.0 ran once with 200 ms, 22 older ones that judge a time with 100 ms, and 22 busy writers with 80 ms.
+
+| what failed | why | what was done |
+|---|---|---|
+| `slow-plan-stops-the-leader`: 30 checkpoints, of 50 | A checkpoint is about five syncs in a row. With 100 ms it took 37 and 41, and 0.3.0 took 40. On the real disk they took 116 and 126. | Nothing. Ordinary steps now run after the writers. |
+| `planted-waits-are-named`, with all the time in `start` | The directory calls a thread running before its worker has started it, and the workers were stopped in between. | It waits for each rank's first line, and for two reports from each node before it begins to measure. |
+| The same, with `spawn` just behind `sleep` | A parent waits for exactly as long as its child sleeps, so the comparison was a coin's toss. Slow syncs also pile up children in `exit`. | The child's sleep is no rival, and its exit is left out. `spawn` must still have 0.4. |
+| The same, with `cpu_free_here` at 0.076, of 0.1 | A crowded node takes off what its machine does not deliver. | It runs alone. |
+| A hostile rank's first line was lost, 7 times in 7 at up to 1 s a sync | Under a limit on storage, a thread's first write asks for a grant through its log. So the line waits for a sync, and the rank silences its worker after 0.2 s. With no limit it left at once. | The rank also writes that line to its node as a frame. **A wrong try** was to wait for a message to itself, which does not wait for the log. |
+| Both cases of ticking pthreads, and `turns-are-explained` | A turn lasts ten times as long as the wait for the log, by design. | The first two run alone, and take 7 to 10 s of their 55. |
+| `coupled-logs-pass-the-holder` | It shared cores and the disk with other writers. | It runs alone, and takes 26 s of its 90. |
+| `interrupted-fetch-loses-folders-times` | A fetch syncs each of 300 files, and has 60 s. | It writes almost nothing, so it no longer runs among the busy writers. |
+| `slow-node-costs-a-second-borrower`, 7 runs in 7 with 200 ms, and neither run with 25 or 60 | In the run that we traced, the right borrower was suspended, but the owner's thread was started on another node. The borrower was resumed, and another was suspended for the owner. **A wrong guess** was that the stopped node had come to seem silent: a delay of up to 3 s before the submission changed nothing. | It also showed once with 15 ms. It is a fault of the system, which costs a needless suspension and no work, and it is open: the whole old check is now the marked case `owner-starts-away-from-the-room-made-for-it`. The first case counts the leader's orders while the node stands still, and still fails on 0.3.0. |
+| `replay-waits-for-each-joined-child`, `tools-need-no-flags`, `reading-back-stalls-output` and `bad-offsets-stall-output` | They ran out of time, the last three perhaps from the crowd alone. | Nothing. None of them runs beside a writer. |
+
+With 15 ms, `upgrade-in-an-arrays-publishing` failed once because 0.3.0's controller panicked on SIGTERM: it shut its pools down while a task was polling a timer. Our code was the same, and now exits at once.
+The release cannot be mended, so a case that has run a past release overlooks that one panic.
+
+## Cores that are set aside, but not from the kernel
+
+The total in `arbiter-keeps-shares` fell short of 0.95 in 9 runs of 11 on cores that nothing else was allowed, with a steal of 2% at most. Those cores were never idle. Sampling showed the kernel's threads for another
+test's loop devices there, and not on the two idle cores beside them. We infer that they prefer a core whose runner is in the idle class. The two cases of the arbiter now count what threads outside the case take from the node's cores as they
+count steal. That is looser by just that amount. Idle time, and all CPU of the cluster and of the case, still count against the arbiter. In one run the tenants had 92.2%, and other threads 5.5%.
+
+The check of 4 to 1 keeps its 10 s. Over 6 s the worst of 23 runs was off by 4.0%, of the 5% allowed, and over 10 s the worst of 11 by 2.4%.
+
+`many-trivial-tasks` is bound by CPU: the whole cluster spends 13 to 16 ms on a task, as 0.3.0 does. On four cores it got 248 to 303 tasks a second of the 250 that it asks for, and 0.3.0 got 233 and 262. It now has eight cores, where it had six.

@@ -3,7 +3,8 @@
 **The problem.** On a node that owns its cores, workers that pace themselves leave about 5% of the CPU idle, threads in lockstep lose
 their cores to those that only compute, and the node's work on one tenant's checkpoints comes out of everybody's share.
 
-It is behind `--cgroups`, and **off by default**, because it has [not yet beaten pacing](#why-it-is-not-the-default) on loads that it was not built with.
+It was behind `--cgroups` in 0.3.0, and off by default, because it had [not beaten pacing](#why-it-is-not-the-default) on loads that it was not built with.
+[The arbiter](arbiter-by-default.md) has since replaced it.
 
 ## What was built
 

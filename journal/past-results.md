@@ -2,7 +2,7 @@
 
 This is every run up to `7a560f1`, and some later ones, each against the targets of its day. [docs/RESULTS.md](../docs/RESULTS.md) has the current figures.
 [MEASURING.md](../scenarios/MEASURING.md) defines the figures; times are in seconds.
-None of these runs gave a wrong answer; [the known issues](../README.md#known-issues) list the ways in which one can.
+None of these runs gave a wrong answer; [the known issues](../docs/KNOWN-ISSUES.md) list the ways in which one can.
 
 - **The scheduler still misses P4 on many random loads:** on 46 of 120 on the model. On real processes it missed on [5 of 15 new ones](#fair-share-on-new-loads). Before the fixes for correctness it missed on 512 of 1,000 there, and on 11 of 20 on real processes.
   The first planner missed it on 260 of 300 other seeds, on the model. [Three designs](reservations.md) have been tried.
@@ -636,3 +636,97 @@ its halos costs about 25% more: see [a message's path](message-path.md).
 - From a fresh copy, as a user without root, `protoc`, `cmake` or `clang`, and with etcd on `PATH`, `cargo xtask demo` and `cargo xtask test` both passed on 8 cores (`4e79838` with `3c9db11`) and on two (`c1e4629`; the tests took 31 minutes once built).
   They named what they skipped: power loss, partitions and full disks, which need root; the demo's shaped links; and the tests that need Open MPI or Chromium, which were not installed. A few tests that need a feature of the processor or kernel say that they skipped only under `--nocapture`.
 - All of [the third-party programs](../docs/THIRD-PARTY.md) but `bwa index` were run again in both ways on a later build and an 8-core machine, with 50 to 124 moves each, and again gave their native answers.
+
+## Taken out of the manual for 0.4.0
+
+These were in `docs/RESULTS.md` until [later runs](runs-of-0.4.0.md) replaced them, or the planner changed. A † marks what had not been measured again on 0.3.0.
+
+### Spikes
+
+In `spike-flap`, one run under the objective had a `net_error` of **0.18**, and 3.35 moves for each thread over 20 spikes.
+
+In `spike-stock` the borrower is bwa and samtools, on S3. One run of `cargo xtask bench` for each row, on a 32-core VM, published the native alignments:
+
+| | `net_error` | `working_s` | its target, 1.2 × `floor_s` + 1 | `regrow_s` |
+|---|---|---|---|---|
+| `spike-stock` | **0.112** | **6.6** | 4.1 | 6.0 |
+| `spike-stock-crash` | 0.095 | 6.4 | 7.2 | **over 30** |
+
+On 16 separate VMs of four cores, with default flags and `--cluster`, the borrower was packed and back at work in 2.0 s, in one run. But **the owner
+fell short in 54% of the spike's windows, and `net_error` was 0.12.** [The journal](sixteen-machines.md) says
+why. In `spike-hot`, whose threads rewrite heaps of 500 MB, **the borrower is never packed,** since that would cost it 12% of its share.
+
+### Shares
+
+P4 allows a `fair_error` of 0.10. Each `share` scenario ran once or twice by `cargo xtask bench SCENARIO`, on 8 cores of a busy
+32-core VM. [The random loads](random-loads.md#real-processes) each had cores of their own, and those with `--fit 6,8` had their disks in memory.
+
+| scenario | `fair_error` | why it misses |
+|---|---|---|
+| `share-mixed`, `-threads`, `-lone`, `-solver`, `-spawners`, `-sleepers`, `-quick-naps`, `-wrong-node`, `-hidden-quota` and `-lent-quota` | 0.001 to 0.082 | |
+| `share-fifty` | **0.15 to 0.22**† | One of the lightest tenants gets too much while the workers start. |
+| `share-own-work` | **0.48** | The tenant with heavy checkpoints pays for them. With that work counted as its service, `net_error` is **0.16**. |
+| `random` with `--fit 6,8`, 4 new seeds | 0.012, 0.047, **0.23, 0.44** | Both misses have crashes. [Ten more seeds](random-loads.md#real-processes) ran before the last changes, and **6 missed, by up to 0.86.** |
+| The same with `--whole-cores --fit 9,8`, 3 new seeds | a `net_error` of 0.071, **0.11, 0.22** | Not traced. 0.2.0 had 0.058, 0.13 and 0.21. |
+| `random` under today's planner, 4 new seeds, the last with whole cores | a `net_error` of 0.036, 0.046, **0.16, 0.21** | CPU was free on the borrower's own nodes, and a tenant waited for its checkpoints. |
+
+On three other seeds with whole cores and a quiet VM, an earlier form of the arbiter took `net_error` from pacing's 0.049, 0.092 and **0.30** to 0.028, 0.095 and **0.21**, and `idle` from at most 0.028 to at most 0.006.
+In single runs of the `cores-*` scenarios it has 0.02 to 0.05, against 0.07 to 0.14 with `--node-arg=--no-arbiter`, and adds up to 2 points of `overhead`. [The journal](arbiter-by-default.md) has each run.
+
+In the six fault campaigns of one `cargo xtask test`, the worst share in any minute was 0.9 to 3.6% out, and [more on crowded cores](weights-in-a-recovery.md). No time is left out of those
+figures. On the model, where no program runs, **47 of 100** loads miss (`cargo xtask random 300..400 --fit 24,16`).
+
+### Costs
+
+`cargo xtask bench micro-NAME` runs each of these, over loopback. They are from one run on 8 AMD cores of a busy VM.
+
+| name | measures | measured | target |
+|---|---|---|---|
+| `compute` | One rank of the aligner, and of the solver, over its native time | 1.03, 0.80 | 1.03 |
+| `idle` | The memory of an idle thread | 102 KB | 128 KB |
+| `messages` | A round trip of 8 bytes within a worker | **5.0 µs** | 2 µs |
+| | The same between nodes | 21 µs | |
+| `moves` | One cold move of 64 KiB, 8 MiB and 500 MiB | 13, 22 and 434 ms | |
+| | The same on an idle VM of 32 cores | 19, 30 and 196 ms | |
+| | That of 8 MiB, over a plain TCP copy, on either | **3.0** | 1.2 |
+| `large` | One thread of 2 GB between nodes of 1, 2 and 4 cores, over the speed of as many plain TCP copies | 0.81, 0.95, 0.97 | 0.8 |
+| | The nodes' CPU for that, over TCP's | **1.2 to 1.7** | 0.9 |
+| `tiny` | The CPU for one tiny move | **1.2 ms** | 0.4 ms |
+| `checkpoints` | A checkpoint of 256 MiB, with 0, 1, 16 and 256 MiB changed | 5, 12, 70 and 707 ms | |
+| `recovery` | From a node's death until its 100 threads run again, with its lease of 3 s | 3.9 s | 5 s, and the transfer |
+
+### An array
+
+`python3 tests/cases/queue/many-trivial-tasks.py 100000 16` ran once, with the controller and all 16 nodes on 16 cores of a busy VM. The array was
+accepted in 0.03 s, and ran at **881** tasks a second against a target of 1,000. The leader's longest decision took 22 ms, and nothing stayed reserved.
+Each task costs [15 ms of CPU](queue.md#the-rate), most of it to start a worker.
+
+### Beside Open MPI
+
+`cargo xtask bench peers-NAME` runs the same source under Tidewater and under Open MPI 4.1.4 over TCP, in turn. Each rank has
+a node of one CPU, all on one VM of 32 cores. The figures are Tidewater's time over Open MPI's, from three runs of each.
+
+| name | work | of the medians | worst pair | target |
+|---|---|---|---|---|
+| `ping-pong` | a round trip of 8 bytes, which takes 35 µs | **2.4** | **2.7** | 2 |
+| | the same from any source, and with a clock read | 1.7, 1.7 | 1.97, **2.2** | 2 |
+| | a round trip of 1 MiB | **2.6**† | **3.0**† | 1.3 |
+| `solver-4` | a solver with steps of 4 to 5 ms at 4 ranks: plain, with a clock read, and with wide halos too | 1.00, 1.11, **1.40** | 1.05, 1.11, **1.40** | 1.15 |
+| `solver-16` | the same at 16 ranks | **1.29, 1.24, 1.48** | **1.37, 1.24, 1.51** | 1.1 |
+| `seismic-4` | the example, with steps of 1 ms, at 4 ranks | 1.03 | 1.05 | 1.15 |
+| `seismic-16` | the same at 16 ranks | **1.30** | **1.38** | 1.15 |
+| `uneven` | 64 uneven ranks, which Tidewater may balance | **1.00**† | | 0.77 |
+
+Small separate VMs do worse. The journal has [the bottlenecks](coupled-targets.md), and a comparison with
+[Ray](peers.md).
+
+### Beside requeueing
+
+In `cargo xtask bench peers-slurm`, a borrower has 256 MiB on each of six nodes, and another tenant wants four of them for 9 s. Slurm itself is not run:
+its requeue and its suspend are done with signals, with no scheduling delay. This is one run on a 32-core VM, sampled every 0.25 s.
+
+| | until the tenant has its share | nodes whose memory is freed | useful work |
+|---|---|---|---|
+| kill and requeue | 0.25 s | 4 of 4, within 0.25 s | 0.80 |
+| suspend in place | 0.25 s | none | 0.98 |
+| Tidewater | 0.27 s | **none** | 0.92 |

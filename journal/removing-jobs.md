@@ -8,6 +8,6 @@ A tenant with 20 MiB of storage ran two jobs that each wrote 12 MiB. The second 
 | Tell every controller at once | One that is down never hears. |
 | **A tombstone for each segment, in the same commit** | Chosen. Each sweep, every 5 s, passes them on. They go once every controller has confirmed to one leader, or after 14 days. |
 
-Only the last was built. A job that has not ended is refused, since a cancel may still be delivering files. Uploads are left to their hour, since other jobs may name them.
+Only the last was built. A job that has not ended is refused, since a cancel may still be delivering files. Uploads were at first left to their hour, since other jobs may name them. [Now they are freed too](storage-account.md#uploads).
 
 The client resolves a prefix first, and takes 404 for success after that. Otherwise a repeat after a lost reply would report a failure, or find another job.

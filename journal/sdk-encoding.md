@@ -67,4 +67,19 @@ A tuple struct that skips a field on one side is refused, if its lengths then di
 **Comparing memory was then built,** for the flattened fields that write nothing. Inside a tagged enum, `Fast {}`, `Exact {}`, `None`, an empty struct and a struct of skipped options all gave the same 29 bytes.
 Comparing the value's own bytes with a decoded copy's caught the two that change, and passed `Fast {}` and the empty struct. But it refused the sound struct of options in 1,000 tries of 1,000, since a `None` leaves bytes unset, and reading those is undefined. It was dropped.
 
+**`flatten` is now refused.** Three rounds of probes had left two silent changes and one false refusal, all of them flattened fields. serde makes the same calls for
+a flattened struct with no fields, a `None` of one and an untagged variant with none, so no format can tell them apart.
+
+| option | verdict |
+|---|---|
+| More probes | Not built. The calls are equal, so there is nothing to find. |
+| Refuse every type that calls `deserialize_any` | Not built. It would delete all the probes, but also refuse `tag = "kind"` enums and `serde_json::Value`, which have no known fault. |
+| **Refuse `serialize_map(None)`, which every derived `flatten` calls** | Chosen. The sender hears of it at once, at any depth. The five questions about flattened maps go. |
+
+It costs programs that flatten soundly one edit, and a hand-written `Serialize` must give its map's length. Reading the rest showed one more change: an untagged enum whose twin has
+`skip_deserializing` refuses the poison only once, and so passed. Any verdict of an enum inside a value now refuses it.
+
+An independent test then found two more. A field that `skip_serializing_if` left out arrived as its struct's default, so such a value is now written again and compared, which doubles its cost.
+And an enum directly inside a tagged one writes its variant as a key, where no probe looked for twins.
+
 **Tests.** `crates/sdk/src/encode/tests.rs` and `nestings.rs`, and `tests/cases/mpi/skipped-variant-becomes-the-next.py`.

@@ -77,3 +77,28 @@ The case's program had lacked `tw_main`, so each child ran `main` and spawned th
 **What real faults found.** Under a quota with nothing to spare, one run in eight had a spawn refused. By reading, another parent had taken a loan while the recall ran, or just after. Now every loan holds up a recall, and one that is newer starts another.
 
 **What is left.** A child that prints, spawns, talks to a third thread or waits for an answer takes the ordinary way, and so do batches of more than 32, and those that other nodes would finish sooner.
+
+## Wide batches
+
+`spawn-round-trips` has batches of 33, and a loan covers 32. The last spawn threw the others away, so no batch ever ran inline. A larger loan would only have moved that edge.
+
+Now a spawn waits while the loan is full, so a batch of any width runs in turns. The log has each child's end before the spawn that takes its place, so no crash can bring back more children than the loan covered.
+A batch runs inline while its node gets through it sooner than the ordinary way would, which takes 10 ms and 0.25 more for each child. One slow child used to end that for a wide batch, so the mean is now taken over a batch.
+
+On two nodes of 2 CPUs, three runs in turn, in a crowded machine. The children's work is nominal, since its calibration varied.
+
+| | 0.3.0 | after |
+|---|---|---|
+| a batch of 33 children of 0.4 ms, in ms | 32, 34, 47 | 15, 20, 16 |
+| a batch of 200 of 0.1 ms | 133, 148, 201 | 58, 86, 62 |
+| one child of 1 ms that sends a message | 0.5, 1.5, 0.8 | 1.6, 1.4, 1.1 |
+| one that also waits for an answer | 8.3, 8.5, 14.8 | 9.7, 14.7, 11.3 |
+| `spawn-round-trips`, shortened four times: thousands of pages of work | 227, 229, 218 | 489, 420, 395 |
+| the CPUs that it got, of 3 that are due | 1.40, 1.51, 1.58 | 1.84, 1.77, 1.68 |
+
+**It still misses P4,** with a `contended_error` of 0.37 to 0.42. The job is due more than a node has, and a batch is over before another node could begin.
+
+The price is paid by a parent that has had short children, and then spawns over 32 that wait for a later message. It stands still for 0.3 s until they are thrown away, and that waste sends its next 40,000 children the ordinary way.
+
+**Children that wait for an answer were left as they are.** Their parent would have seen their mail, so they could no longer be thrown away. To become an ordinary thread, such a child must keep its addresses and its log,
+since a second run elsewhere may send other bytes. So a loan would have to include extents, and a spawn would have to carry a log to the child's holders.

@@ -36,3 +36,29 @@ on a small machine: a step that waited for a quiet disk kept every core from the
 **Crowding fails tests.** Under that load the audit's `big_mail` and `hot_heap` passed their limit of 90 s for a job. The other 56 and all the cases held.
 So each step declares a quarter more than it used, and at least half a core.
 Those two have cores to themselves: on idle ones `hot_heap` takes 57 s and 2.3 cores, where the crowded run had shown 0.4.
+
+## Writers run by themselves
+
+**The problem.** Three whole runs in a row had 4, 2 and 2 failures among 1,330 steps, nearly always in different ones. Mending each would not end that, since the tail is long.
+Seven of the eight looked like slow syncs, and one was shown to be: a tenant that took 30 checkpoints in 15 s takes 37 if each sync is delayed by up to 100 ms, under 0.3.0 too.
+Longest-first order had put the steps with the most deadlines beside a heavy writer and six busy ones.
+
+| option | verdict |
+|---|---|
+| Mark each step `quiet` as it fails | That was the rule so far, and it finds one step in each run. |
+| Scratch folders in memory | Still rejected: syncs would cost nothing, and tmpfs answers differently about mappings and holes. |
+| Start steps only while a probe's syncs are quick | Steps that have started go on writing, and runs would not be alike. Dropped on paper. |
+| Run a failed step again | It would hide real races, such as two that these runs found. |
+| **Three phases: all that slow syncs could fail, four busy writers at a time, and each heavy writer alone** | Chosen. No step's limits, load or seed change. |
+
+At first the writers went first, as they always had. Then nothing was known of most steps for half an hour, so now they go last.
+With the saved times the queue takes 54 minutes on 32 cores, where it took 35. Alone, the heavy writers took 743 s in all against 907, and the busy ones 3,675 against 4,615.
+Beside them, a probe that synced 4 KiB ten times a second never waited over 0.3 s, while the disk took up to 680 MB/s.
+
+**The result.** Both whole runs since then passed: one in 74 minutes on 16 cores of a crowded machine, and one from a fresh clone in 55 on 32, with the builds.
+Two runs cannot show that chance failures are gone, and [some tests were mended](flaky-tests.md) between them.
+
+**A wrong guess** was that the table knew the writers. Nine steps that write over 4 GiB had lines that said nothing of it, or none. One writes 30 GiB in half a minute, and made the probe wait 0.7 s.
+They now run with the writers. The shortest cases, which come last and start many clusters at once, still fill the disk for two minutes, with syncs of 7 ms at the median.
+
+**The cost,** beside the time, is that no test runs on a saturated disk by accident any more. That a slow disk under etcd can end a leader's term is avoided here, and not mended.

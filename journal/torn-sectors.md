@@ -34,7 +34,7 @@ The difference is within the noise. Small batches do fill a journal eight times 
 
 ## What is left
 
-[Longer tears](bugs/blackout-tears-two-pages.md) and [a single machine's last batch](bugs/rot-after-a-power-cut-rolls-back.md) were dealt with later. The file is buffered, so a file system that writes back whole large folios, or a disk with larger sectors, can still rewrite confirmed pages.
+[Longer tears](bugs/blackout-tears-two-pages.md) and [a single machine's last batch](bugs/rot-after-a-power-cut-rolls-back.md) were dealt with later. The file is buffered, so a file system that writes back whole large folios, can still rewrite confirmed pages. [Larger blocks](large-disk-blocks.md) have an entry of their own.
 
 ## The controllers' output
 

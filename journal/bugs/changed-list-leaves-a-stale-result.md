@@ -6,6 +6,6 @@
 
 **Cause.** A task never replaces what another index published. A changed list cannot be told from a rerun of some tasks that all write one name, where replacing would lose a result.
 
-**Fix.** None yet. Publish in a new folder when the list changes.
+**Fix.** The latest result takes the name, and the one that had it is [kept](../published-names.md).
 
-**Test.** `tests/cases/clients/changed-list-leaves-a-stale-result.py`, which is expected to fail.
+**Test.** `tests/cases/clients/changed-list-leaves-a-stale-result.py`.

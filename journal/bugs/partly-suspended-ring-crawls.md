@@ -6,8 +6,8 @@
 
 **Cause.** Mail passes only between threads that are both in memory, so each round takes several turns.
 
-**Fix.** This bug is open. None was built. Each round needs every rank's heap, so the disk would bound it even so.
+**Fix.** Threads that only wait for others on disk count as no use to their tenant, so the whole job gets [turns](../memory-turns.md).
 
-**Test.** `tests/cases/memory/partly-suspended-ring-crawls.py`, which is expected to fail.
+**Test.** `tests/cases/memory/partly-suspended-ring-crawls.py`.
 
-**Cost.** None.
+**Cost.** The owner is on disk during those turns. Between them the ring still crawls.

@@ -11,3 +11,5 @@
 **Test.** `tests/cases/scale/sleepers-copies-fill-one-disk.py`. The fullest disk had 72 to 89 MiB of 160 in four runs.
 
 **Cost.** A thread whose copy went elsewhere moves cold in a retreat. Each commit of checkpoints makes two more system calls.
+
+**Later.** That rule made nearly every disk of a well-filled cluster count as crowded. It has been [replaced](../two-core-machines.md#copies-by-free-space).

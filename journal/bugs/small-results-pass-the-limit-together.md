@@ -8,7 +8,7 @@
 
 **Fix.** The leader keeps room for a thread that asks (`reserved_storage.rs`), and counts it against the tenant's other threads and chunks. A thread asks from 1/256 of the room on, and returns the room of what it deletes. A delivery uses its reservation up.
 
-**Test.** `tests/cases/files/small-results-pass-the-limit-together.py`. `delivery-stops-at-a-lowered-limit.py` covers the refusal at delivery, which that case no longer reaches.
+**Test.** `tests/cases/files/small-results-pass-the-limit-together.py`.
 
 **Cost.** Under a limit, a thread calls the leader each time its results grow by a sixteenth, and more often near the limit. It waits while there is no leader. A program that does nothing but replace a 1 MiB result, under 100 MiB, ran about seven times slower. So a job that has shrunk its results eight times keeps up to 1/32 of the room, which others may then be refused. Larger results still call the leader with each save. Scratch files in the job's folder count against other threads while they last.
 

@@ -16,5 +16,4 @@ claimant's own threads then take turns. One whose threads stand idle without the
 **What is left.** The case passed three runs on idle cores, and failed one in the whole suite, so it is still expected to fail. The job was spared there too. But moves for memory left three of its ranks on one
 node and both of the rival's threads on the other, nothing undid that, and each tenant was 23% short.
 
-Two coupled jobs that do not fit together take no turns, and neither does one that comes second. P4 would need turns of under 6 s, and a swap takes about as long. Letting the
-job on disk displace part of its rival was not built: by reading, the two would swap for ever if that rival's threads wait for one another.
+Two coupled jobs that do not fit together now [take turns](../memory-turns.md).

@@ -6,8 +6,8 @@
 
 **Cause.** Memory is shared by weight at each moment, and not over time.
 
-**Fix.** This bug is open. None was built. Turns would suspend a tenant that is within its share of memory.
+**Fix.** A tenant that is starved of memory buys [turns](../memory-turns.md) with its lag.
 
-**Test.** `tests/cases/memory/tenants-take-no-turns.py`, which is expected to fail.
+**Test.** `tests/cases/memory/tenants-take-no-turns.py`.
 
-**Cost.** None.
+**Cost.** A tenant that is within its share of memory can be suspended.

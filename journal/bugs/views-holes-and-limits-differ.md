@@ -16,5 +16,4 @@ Pages past a file's end are guarded, and their fault is a SIGBUS. Holes are list
 
 A later tester found that guards were set again in the middle of a copy from a protected file, which gave `EFAULT`. None is set now while a block is lent.
 
-**What is left.** `last-corners-differ-from-linux.py`. Two views of one page with their own addresses would need shared memory behind files, which neither the sandbox nor the tracking of writes allows. That was not tried, nor were `mincore` and system time.
-`stale-view-gets-a-notice.py` checks that a view which goes stale says so. Holes past the list's limits show as data (`holes-are-forgotten-past-their-limits.py`). A longer list would have to be charged, which was not tried.
+**What was left.** Stale private views, holes past the list's limits, `mincore`, system time and two protections of one page. [A later entry](../views-and-holes.md) takes those up.

@@ -8,7 +8,7 @@
 
 **Fix.** Such a thread begins its delivery again, if it still has the names of all its files. Any delivery that hears of a later one counts as lost.
 
-**Test.** `tests/cases/upgrade/voided-delivery-of-7a560f1.py`.
+**Test.** `tests/cases/upgrade/voided-delivery-of-0.1.0.py`.
 
 **Cost.** A part of one file is sent twice.
 

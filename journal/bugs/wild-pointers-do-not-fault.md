@@ -13,7 +13,7 @@ In new jobs, free addresses are given no access before the thread runs again. Th
 
 **Cost.** Mapping, touching and unmapping 64 KiB takes 23 µs, up from 13. Each thread of a job of over 2,000 has a page of tables more.
 
-**What is left.** A pointer that holds the very address of another rank's memory still reaches it, and a worker keeps at most 8,000 fences: `aimed-pointers-do-not-fault.py`.
+**What is left.** A pointer that holds the very address of another rank's memory still reaches it, and a worker keeps at most 8,000 fences. [A later entry](../limits-of-programs.md) has what became of both.
 Only a process for each thread, or protection keys, could stop the first, and the test machines have no keys. Guard markers (`MADV_GUARD_INSTALL`) take no mappings, but a trial over one home of 7 GiB took 89 ms and 14 MiB of page tables.
 
 The campaigns used to find leaked addresses as gaps between homes, which scattered homes always have. In their build, and in debug builds, the directory now checks at each job's end that it has reserved exactly what living threads list.

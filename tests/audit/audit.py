@@ -31,6 +31,7 @@ if __name__ == "__main__":
     for name, default in dict(seconds=300, seed=1, heads=3, nodes=4, port=12000).items():
         parser.add_argument("--" + name, type=int, default=default)
     a = parser.parse_args()
+    a.folder = a.folder.resolve()
     ledger = build("ledger", a.folder)
     with Cluster(a.binary, a.folder / "cluster", a.port, a.nodes, a.heads) as cluster:
         client = Client(a.binary, cluster.config, a.folder / "record")

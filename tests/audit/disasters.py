@@ -34,7 +34,7 @@ def lines(job):
 def lose_every_disk_in_turn(cluster):
     """Idle threads, exited senders' mail, inputs and finished output must each be copied again."""
     (FOLDER / "input").write_text("precious")
-    finished = detach("--input", FOLDER / "input", PROBE, "--", "cat", "input")
+    finished = detach("--input", FOLDER / "input", PROBE, "--", "cat", FOLDER / "input")
     idle, mail = detach("-n", 8, PROBE, "--", "keep", 125), detach("-n", 12, PROBE, "--", "legacy", 125)
     time.sleep(5)
     for names in [[f"head{i}", f"etcd{i}"] for i in range(3)] + [[node] for node in cluster.nodes]:
@@ -222,21 +222,37 @@ def restored_sleep(cluster):
 
 
 def restore_with_no_room(cluster):
-    """Every node is full when one dies. Its thread waits, says why, and harms no other."""
+    """Every node is full when one dies. Its thread waits, says why, and harms no other.
+
+    The other jobs never end by themselves, so the nodes are still full however long a slow disk has taken to fill them."""
     jobs = []
-    for _ in cluster.nodes:
-        jobs.append(detach(PROBE, "--", "hold", 1400))
+    for mode in ["guard"] * (len(cluster.nodes) - 1) + ["hold"]:
+        jobs.append(detach(PROBE, "--", mode, 1400))
         while not lines(jobs[-1]) and client.call("wait", jobs[-1], limit=1)[0] is None:
             pass
-    cluster.kill(client.listing("threads", jobs[-1])[0]["node"])
+    *others, lost = jobs
+    cluster.kill(client.listing("threads", lost)[0]["node"])
     time.sleep(15)
-    state = next(j for j in client.listing("jobs") if j["id"] == jobs[-1])
-    expect("it says why it waits", state["waiting"], state)
-    held = [n["memory_bytes"] >> 20 for n in client.listing("nodes")]
+    states, nodes = {j["id"]: j for j in client.listing("jobs")}, client.listing("nodes")
+    expect("it says why it waits", states[lost]["waiting"], (states[lost]["waiting"], [(n["name"], n["state"], n["threads"]) for n in nodes]))
+    held = [n["memory_bytes"] >> 20 for n in nodes]
     expect("no node is overcommitted", max(held) <= 2048, held)
-    for job in jobs:
-        succeeds("it finishes", job, limit=150)
-        expect("and printed once", lines(job) == ["full"], lines(job))
+    running = [(states[job]["state"], states[job]["suspended_threads"]) for job in others]
+    expect("the others run on", set(running) == {("running", 0)}, running)
+
+    def is_whole(job):
+        """A check that begins from now on must pass, and no line may come twice."""
+        wanted, end = len(lines(job)) + 2, time.time() + 150
+        while len(said := lines(job)) < wanted and time.time() < end and client.call("wait", job, limit=1)[0] is None:
+            pass
+        expect("another job's memory is whole", said == ["full", *map(str, range(max(len(said), wanted) - 1))], said)
+        client.call("cancel", job)
+
+    is_whole(others[0])
+    succeeds("it finishes once there is room", lost, limit=150)
+    expect("and printed once", lines(lost) == ["full"], lines(lost))
+    for job in others[1:]:
+        is_whole(job)
 
 
 def hot_threads_in_turn(cluster):
@@ -352,7 +368,7 @@ def backup_and_restore(cluster):
 def mapped_files(cluster):
     """Mappings are discarded and resized while their threads move, and nodes crash."""
     (FOLDER / "table").write_bytes(bytes(i * 7 % 251 + 1 for i in range(1 << 20)))
-    job, rng = detach("-n", 6, "--input", FOLDER / "table", build("mapped", FOLDER), "--", 40, "table"), random.Random(1)
+    job, rng = detach("-n", 6, "--input", FOLDER / "table", build("mapped", FOLDER), "--", 40, FOLDER / "table"), random.Random(1)
     for _ in range(6):
         for _ in range(8):
             client.call("move", job, "--to", rng.choice(cluster.nodes), limit=5)

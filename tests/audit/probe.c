@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <stdio.h>
+#include <string.h>
 #include <sys/socket.h>
 #include <time.h>
 #include <unistd.h>
@@ -49,7 +50,10 @@ int main(int argc, char **argv) {
     MODE("cat") for (FILE *file = fopen(argv[2], "r"); (n = fgetc(file)) != EOF;) putchar(n);
     MODE("escape") {
         pthread_t thread;
-        printf("%d %d %d %d\n", socket(AF_INET, SOCK_STREAM, 0), chroot("/"), open("/etc/hosts", O_RDONLY),
+        char hosts[256] = {0};
+        /* A job has one of its own, and never the node's. */
+        if (read(open("/etc/hosts", O_RDONLY), hosts, sizeof hosts - 1) >= 0 && strcmp(hosts, "127.0.0.1\tlocalhost\n127.0.1.1\ttidewater\n")) puts(hosts);
+        printf("%d %d %d %d\n", socket(AF_INET, SOCK_STREAM, 0), chroot("/"), open("/proc/version", O_RDONLY),
                !pthread_create(&thread, 0, nothing, 0));
     }
     MODE("hog") {
@@ -103,6 +107,11 @@ int main(int argc, char **argv) {
     MODE("hold") {
         memset(bytes = malloc(n << 20), 7, n << 20), tw_checkpoint(), puts("full"), fflush(stdout), sleep(90);
         return !all_are(bytes, n << 20, 7);
+    }
+    MODE("guard") { /* As `hold`, but for ever. It counts the times that it has found its memory whole. */
+        memset(bytes = malloc(n << 20), 7, n << 20), tw_checkpoint(), puts("full"), fflush(stdout);
+        for (long checks = 0; sleep(5), all_are(bytes, n << 20, 7); checks++) printf("%ld\n", checks), fflush(stdout);
+        return 1;
     }
     MODE("uneven") { /* Rank 0 is small. The others hold n MiB each, and stay until it has slept. */
         if (me) memset(bytes = malloc(n << 20), 7, n << 20);

@@ -5,8 +5,8 @@ from pathlib import Path
 
 class Client:
     def __init__(self, binary, config, folder):
-        self.binary, self.folder = str(binary), Path(folder)
-        self.env = dict(os.environ, TIDEWATER_CONFIG=str(config))
+        self.binary, self.folder = str(Path(binary).resolve()), Path(folder).resolve()
+        self.env = dict(os.environ, TIDEWATER_CONFIG=str(Path(config).resolve()))
         self.folder.mkdir(parents=True, exist_ok=True)
         self.history = open(self.folder / "history.jsonl", "a", buffering=1)
         self.described = None
@@ -18,7 +18,7 @@ class Client:
         """Returns the status, or None after `limit` seconds, and the output."""
         args, start = [str(a) for a in args], time.time()
         try:
-            done = subprocess.run([self.binary, *args], env=self.env, capture_output=True, timeout=limit)
+            done = subprocess.run([self.binary, *args], env=self.env, capture_output=True, timeout=limit, cwd=self.folder)
             status, out, err = done.returncode, done.stdout, done.stderr
         except subprocess.TimeoutExpired as late:
             status, out, err = None, late.stdout or b"", late.stderr or b""

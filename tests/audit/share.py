@@ -19,8 +19,19 @@ LOADS = {"few": [(1, 200, 0, 130), (1, 2, 0, 130), (3, 3, 0, 130), (2, 1, 0, 130
          "steady": [(weight, 24, 0, 420) for weight in (1, 2, 3)]}
 
 
+def core_times():
+    """How long our cores have wanted to run, and how much of that the host of a virtual machine has withheld."""
+    rows = dict(line.split(None, 1) for line in Path("/proc/stat").read_text().splitlines())
+    cores = [list(map(int, rows[f"cpu{core}"].split())) for core in os.sched_getaffinity(0)]
+    return {name: sum(core[at] for core in cores for at in columns) / os.sysconf("SC_CLK_TCK")
+            for name, columns in {"wanted": (0, 1, 2, 5, 6, 7), "stolen": (7,)}.items()}
+
+
 def sample():
+    at_first = core_times()
     while True:
+        for name, seconds in core_times().items():
+            print(time.time(), "cores", name, seconds - at_first[name], flush=True)
         for process in Path("/proc").glob("[0-9]*"):
             try:
                 words, stat = (process / "cmdline").read_text().split("\0"), (process / "stat").read_text()
@@ -87,15 +98,21 @@ def check(folder, cpus, *files):
     claims, gone, used = read(folder, files)
     due = {t: max_min(float(cpus), [c for c in claims if c["end"] <= t + 0.5 < gone[c["came"]]])
            for t in range(int(claims[0]["end"]), int(max(gone.values())) + 1)}
-    worst = 0
+    worst, is_broken = 0, False
     for claim in claims:
-        job = claim["came"]
-        errors = [sum(used[job][t] for t in range(s, s + 60)) / sum(due[t][job] for t in range(s, s + 60)) - 1
-                  for s in range(int(claim["end"]) + 1, int(gone[job]) - 60)]
+        job, errors = claim["came"], []
+        for s in range(int(claim["end"]) + 1, int(gone[job]) - 60):
+            got, wanted, stolen = (sum(used[name][t] for t in range(s, s + 60)) for name in (job, "wanted", "stolen"))
+            part = got / sum(due[t][job] for t in range(s, s + 60))
+            is_broken |= not 0.9 * (1 - stolen / wanted) <= part <= 1.1
+            errors.append(part - 1)
         print(f"weight {claim['weight']}, {claim['threads']} threads: {min(errors):+.1%} to {max(errors):+.1%}")
         worst = max(worst, *map(abs, errors))
-    print(f"worst error {worst:.1%}")
-    return worst > 0.1
+    withheld = f"the host withheld {sum(used['stolen'].values()) / sum(used['wanted'].values()):.1%}"
+    print(f"worst error {worst:.1%}; {withheld}")
+    if worst > 0.1 and not is_broken:
+        print(f"skipped: a share that is {worst:.1%} short needs cores to itself to be judged, and {withheld}")
+    return is_broken
 
 
 def here(binary, folder, port, kind, cpus):

@@ -4,6 +4,8 @@ import re
 
 PANIC = re.compile(r"^.*panicked at .*\n?.*", re.MULTILINE)
 WORKER_CRASH = re.compile(r"^.*the worker of job \w+ crashed.*", re.MULTILINE)
+# A controller of 0.3.0 or earlier can panic as it exits on a signal, and a release cannot be mended.
+OLD_PANIC_AT_EXIT = "A Tokio 1.x context was found, but it is being shutdown"
 
 
 def crashes_in(logs, workers_may_crash=False):

@@ -9,6 +9,7 @@ const PACKAGES: &[(&str, &str)] = &[
     ("chromium", "chromium"),
     ("bwa", "bwa"),
     ("curl", "curl"),
+    ("fastqc", "fastqc"),
     ("fusermount3", "fuse3"),
     ("g++", "g++"),
     ("gfortran", "gfortran"),
@@ -16,11 +17,13 @@ const PACKAGES: &[(&str, &str)] = &[
     ("javac", "default-jdk-headless"),
     ("minimap2", "minimap2"),
     ("mkfs.ext4", "e2fsprogs"),
+    ("mkfs.xfs", "xfsprogs"),
     ("mpicc.openmpi", "openmpi-bin"),
     ("nft", "nftables"),
     ("perl", "perl"),
     ("pkg-config", "pkg-config"),
     ("python3", "python3"),
+    ("Rscript", "r-base-core"),
     ("samtools", "samtools"),
     ("snakemake", "snakemake"),
     ("strace", "strace"),
@@ -35,6 +38,8 @@ const PACKAGES: &[(&str, &str)] = &[
     ("/usr/lib/python3/dist-packages/sklearn/__init__.py", "python3-sklearn"),
     ("/usr/share/zoneinfo/Europe/Paris", "tzdata"),
 ];
+
+const SNAKEMAKE: &str = "snakemake==9.27.2";
 
 /// As root on Debian or its kin, installs whichever are missing.
 pub fn install_packages() -> Result<()> {
@@ -71,6 +76,18 @@ pub fn ensure_python_linters() -> Result<PathBuf> {
         .args(["-m", "pip", "install", "--quiet", "--disable-pip-version-check", "--requirement"])
         .arg(root().join("xtask/requirements.txt")))?;
     Ok(dir.join("bin"))
+}
+
+/// Installs current Snakemake and our plugin in an environment of their own. Debian 12 has Snakemake 7.
+pub fn ensure_snakemake() -> Result<()> {
+    let dir = target_dir().join("tools/snakemake");
+    if !dir.join("bin/pip").exists() {
+        run(Command::new("python3").args(["-m", "venv"]).arg(&dir))?;
+    }
+    run(Command::new(dir.join("bin/python"))
+        .args(["-m", "pip", "install", "--quiet", "--disable-pip-version-check", SNAKEMAKE])
+        .arg(root().join("integrations/snakemake")))
+    .context("cannot fetch Snakemake, which needs Python 3.11 or later")
 }
 
 /// An absolute path will do for a program's name.

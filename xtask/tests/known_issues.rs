@@ -1,4 +1,4 @@
-//! The README's known issues and the cases that are expected to fail must name one another.
+//! The known issues, with the limits of the promises, and the cases that are expected to fail must name one another.
 
 use std::{collections::BTreeSet, fs, path::Path};
 
@@ -15,9 +15,11 @@ fn the_known_issues_name_exactly_the_cases_that_are_expected_to_fail() {
         .map(|case| case.strip_prefix(root.join("tests/cases")).unwrap().display().to_string())
         .collect();
 
-    let page = fs::read_to_string(root.join("README.md")).unwrap();
+    let read = |page| fs::read_to_string(root.join(page)).unwrap();
+    let page = read("docs/KNOWN-ISSUES.md") + &read("docs/PROMISES.md");
     let named = page.split('`').filter(|word| word.ends_with(".py")).map(String::from).collect();
 
     let odd = Vec::from_iter(marked.symmetric_difference(&named));
     assert!(odd.is_empty(), "these are marked or named, but not both: {odd:?}");
+    assert!(!read("README.md").contains(".py`"), "name cases in the full list, not in the README");
 }

@@ -34,7 +34,8 @@ pub struct Args {
 impl From<Args> for Batch {
     fn from(Args { name, queue, array, after, time, reserve }: Args) -> Self {
         let time_limit_s = time.map(|limit| limit.as_secs_f64());
-        Self { label: name, queue, array, after, time_limit_s, reserve_bytes: reserve }
+        let reserve_bytes = reserve;
+        Self { label: name, queue, array, after, time_limit_s, reserve_bytes, ..Self::default() }
     }
 }
 

@@ -44,13 +44,14 @@ pub fn nodes(format: Format) -> Result<()> {
 }
 
 pub fn share(format: Format) -> Result<()> {
-    let headings = ["TENANT", "WEIGHT", "ENTITLED CPUS", "USED CPUS"];
+    let headings = ["TENANT", "WEIGHT", "ENTITLED CPUS", "USED CPUS", "WAITS"];
     format.list(&connect()?.share()?, headings, |share| {
         [
             share.tenant.clone(),
             share.weight.to_string(),
             format!("{:.2}", share.entitled_cpus),
             format!("{:.2}", share.used_cpus),
+            show::waits(&share.thread_time.recent_threads),
         ]
     })
 }
@@ -63,7 +64,7 @@ pub fn decisions(format: Format) -> Result<()> {
         [
             format!("{} ago", show::seconds(now_at - decision.decided_at)),
             decision.tenant.clone(),
-            decision.job.to_string(),
+            tidewater_model::JobRef { job: decision.job, task: decision.task }.to_string(),
             decision.threads.to_string(),
             decision.from.clone(),
             decision.to.clone(),

@@ -43,6 +43,11 @@ pub fn run() -> Result<()> {
             "a busy node may run out; raise `ulimit -Hn`, or LimitNOFILE under systemd",
         ),
         (
+            getrlimit(Resource::Fsize).current.is_none(),
+            "files of any size",
+            "the node's disk will count as full once a file reaches the limit; lift `ulimit -f`, or LimitFSIZE under systemd",
+        ),
+        (
             setting("vm/max_map_count").is_none_or(|most| most >= ENOUGH_MAPPINGS),
             "enough memory mappings",
             "fewer threads will fit; run `sysctl vm.max_map_count=1048576`",
@@ -52,6 +57,12 @@ pub fn run() -> Result<()> {
             "unlimited address space",
             "workers reserve far more addresses than they use; \
              run `sysctl vm.overcommit_memory=0`, and lift `ulimit -v`",
+        ),
+        (
+            tidewater_worker::can_leave_idle_class(),
+            "the right to restore a priority",
+            "a node will pace its workers, which leaves some CPU idle; \
+             raise `ulimit -e` to 20, as the supplied systemd unit does",
         ),
     ];
     for (present, what, otherwise) in checks {
@@ -68,20 +79,11 @@ pub fn run() -> Result<()> {
 }
 
 fn show_cpu_shares() -> Result<()> {
-    match tidewater_node::probe_cgroups() {
-        Ok(version) => show::line(format_args!(
-            "ok       cgroup v{version}: with `--cgroups`, the kernel will keep tenants' shares on a node that offers all its cores"
-        ))?,
-        Err(why) => show::line(format_args!(
-            "missing  cgroups: a node started from this shell will pace its workers, even with `--cgroups` \
-             ({why:#}); it takes a delegated cgroup, which the supplied systemd unit has"
-        ))?,
-    }
-    for (pid, has_cgroups) in tidewater_node::running_nodes() {
-        let way = if has_cgroups {
-            "has the kernel keep shares"
-        } else {
-            "paces its workers; its log says why"
+    use tidewater_node::Sharing;
+    for (pid, sharing) in tidewater_node::running_nodes() {
+        let way = match sharing {
+            Sharing::Arbiter => "has an arbiter hand out its cores",
+            Sharing::Pacing => "paces its workers; its log says why",
         };
         show::line(format_args!("running  the node with pid {pid} {way}"))?;
     }

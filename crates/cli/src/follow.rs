@@ -4,7 +4,7 @@ use crate::{show, status_line::StatusLine};
 use anyhow::{Context, Result};
 use std::{
     collections::BTreeMap,
-    io::{self, Write},
+    io::{self, IsTerminal, Write},
     sync::mpsc::{self, RecvTimeoutError},
     thread,
     time::Duration,
@@ -27,9 +27,26 @@ const LONGEST_LINE_BYTES: usize = 1 << 20;
 /// A thread, with its task if the job is an array.
 type Author = (Option<u32>, u64);
 
+/// How a command shows a job's output.
+#[derive(Clone, Copy, clap::Args)]
+#[group(skip)]
+pub struct Showing {
+    // This shows which thread wrote what. It is off so that output is exactly the program's. Turn
+    // it on to debug a job of many threads. Nothing was measured, and no journal entry covers it.
+    /// Start each line of output with the thread that wrote it
+    #[arg(long)]
+    label: bool,
+    // This saves the wait for a checkpoint, from a second to a minute. It is off because a crash can
+    // void what it has shown. Turn it on to watch a job's progress. See journal/tentative-output.md.
+    /// On a terminal, show the output of a job with --cpus at once, though a crash may take it back
+    #[arg(long)]
+    tentative: bool,
+}
+
 /// Copies a job's output to this process's own streams.
 pub struct Printer {
     only_thread: Option<u64>,
+    shows_tentative: bool,
     status: StatusLine,
     /// Each thread's unfinished lines, if lines are labelled.
     unfinished: Option<BTreeMap<(Author, LogStream), Vec<u8>>>,
@@ -38,7 +55,15 @@ pub struct Printer {
 }
 
 impl Printer {
-    pub fn new(job: &JobInfo, label: bool, only_thread: Option<u64>) -> Self {
+    pub fn new(
+        job: &JobInfo,
+        Showing { label, tentative }: Showing,
+        only_thread: Option<u64>,
+    ) -> Self {
+        let shows_tentative = tentative && io::stdout().is_terminal() && io::stderr().is_terminal();
+        if tentative && !shows_tentative {
+            show::note("--tentative is ignored, since pipes and files get only committed output");
+        }
         let tasks = job.tasks.map_or(1, |tasks| tasks.total);
         let ranks = job.ranks * tasks;
         let streams = [LogStream::Stdout, LogStream::Stderr].into_iter();
@@ -46,12 +71,13 @@ impl Printer {
             .filter(|_| only_thread.is_none() || tasks > 1)
             .map(|it| (it, Lines::new(ranks)));
         let (status, unfinished) = (StatusLine::default(), label.then(BTreeMap::new));
-        Self { only_thread, status, unfinished, merged: merged.collect() }
+        Self { only_thread, shows_tentative, status, unfinished, merged: merged.collect() }
     }
 
     /// Prints the output so far, or with `follow` until the job ends.
     pub fn print(mut self, client: &Client, job: JobRef, follow: bool) -> Result<()> {
-        let read = client.read_log(job, follow, |record| self.record(record));
+        let read = client
+            .read_log_showing(job, follow, self.shows_tentative, |record| self.record(record));
         self.status.retire();
         if let Ok(false) = read {
             // The rest of each unfinished line may still come.
@@ -159,6 +185,7 @@ impl Explainer {
 /// The status of a job that has ended. Says why, if it did not succeed.
 pub fn exit_status(job: &JobInfo) -> Result<u8> {
     let status = job.exit_status.context("the job has ended without an exit status")?;
+    job.notices.iter().for_each(|notice| show::note(format_args!("{notice}")));
     if job.cut_short_threads > 0 {
         show::note(format_args!(
             "{} threads were lost or silent as the job ended, so their last output may be missing",

@@ -32,6 +32,8 @@ pub struct Args {
     /// Show what is lost already, but judge only by what could still be lost
     #[arg(long)]
     accept_losses: bool,
+    // This shows whether a rack can be taken down at once. It is off because nodes need not name
+    // their racks. Turn it on before work on a rack. See journal/spot-machines-and-racks.md.
     /// Judge whether a whole rack of nodes may be lost, and not only one machine
     #[arg(long)]
     rack: bool,

@@ -1,14 +1,14 @@
 //! The commands that act on a job that has been submitted.
 
 use crate::{
-    connect, fetch,
+    connect,
     follow::{self, Explainer, Printer},
+    results,
     show::{self, Format, or_dash},
     status_line,
 };
 use anyhow::{Result, anyhow, ensure};
 use std::collections::BTreeSet;
-use std::path::PathBuf;
 use std::time::Duration;
 use tidewater_client::{Client, Error};
 use tidewater_model::{
@@ -110,17 +110,14 @@ pub struct Logs {
     /// Only what this thread wrote; a rank's id is its rank
     #[arg(long, visible_alias = "rank", value_name = "ID")]
     thread: Option<u64>,
-    // This shows which thread wrote what. It is off so that output is exactly the program's. Turn
-    // it on to debug a job of many threads. Nothing was measured, and no journal entry covers it.
-    /// Start each line with the thread that wrote it
-    #[arg(long)]
-    label: bool,
+    #[command(flatten)]
+    showing: follow::Showing,
 }
 
 impl Logs {
     pub fn run(self) -> Result<()> {
         let (client, job) = self.job.attach()?;
-        let printer = Printer::new(&job, self.label, self.thread);
+        let printer = Printer::new(&job, self.showing, self.thread);
         match self.follow {
             true => follow::stream(&client, job.reference(), printer),
             false => printer.print(&client, job.reference(), false),
@@ -128,45 +125,32 @@ impl Logs {
     }
 }
 
-/// Copy the files that a job has written to this machine, and print their paths
+/// Apply a job's changes on this machine, and print the paths of its files
+///
+/// In the folder where the job was submitted, files are replaced, appended to, renamed and removed as
+/// the job did it, unless they have changed since. Any other folder only gets copies.
 #[derive(clap::Args)]
 pub struct Fetch {
     #[command(flatten)]
     job: Job,
-    /// Where to put them
-    #[arg(long, default_value = ".", value_name = "DIR")]
-    output_dir: PathBuf,
-    // This keeps the job's own names for its files. It is off because it destroys local files. Turn
-    // it on when those are an earlier run's, and can go. Nothing was measured, and no journal entry
-    // covers it.
-    /// Replace local files of the same names, instead of writing NAME.job-ID beside them
-    #[arg(long)]
-    overwrite: bool,
+    #[command(flatten)]
+    destination: results::Destination,
 }
 
 impl Fetch {
     pub fn run(self) -> Result<()> {
-        let (client, job) = self.job.attach()?;
-        if !job.state.has_ended() {
-            show::note(format_args!(
-                "job {} has not ended, so its files may be partial",
-                job.reference()
-            ));
-        }
-        // Only `run` knows where the inputs came from.
-        let (inputs, mut paths) = Default::default();
-        let fetched = fetch::files(
-            &client,
-            job.reference(),
-            &self.output_dir,
-            fetch::Options { overwrite: self.overwrite, is_staged: false },
-            &inputs,
-            &mut paths,
-        );
+        let ((client, job), mut paths) = (self.job.attach()?, Vec::new());
+        let fetched = self.destination.fetch(&client, &job, false, &mut paths);
         paths.sort();
         paths.iter().try_for_each(|path| show::line(path.display()))?;
-        fetched?;
-        fetch::check_complete(&job)
+        let applied = fetched?;
+        ensure!(
+            job.state.has_ended(),
+            "job {0} has not ended, so only the new files of threads that have were fetched; \
+             run `tidewater wait {0}`, and fetch again",
+            job.reference()
+        );
+        results::check_complete(&job).and(applied.check())
     }
 }
 
@@ -280,7 +264,7 @@ pub struct Threads {
 
 impl Threads {
     pub fn run(self) -> Result<()> {
-        let headings = ["ID", "RANK", "NODE", "STATE", "MOVES", "MEMORY", "CHECKPOINTED"];
+        let headings = ["ID", "RANK", "NODE", "STATE", "MOVES", "MEMORY", "CHECKPOINTED", "CPUS"];
         self.format.list(&connect()?.threads(&self.job.job)?, headings, |thread| {
             [
                 thread.id.to_string(),
@@ -290,6 +274,7 @@ impl Threads {
                 thread.moves.to_string(),
                 Size(thread.memory_bytes).to_string(),
                 or_dash(thread.checkpoint_age_s.map(|age| format!("{} ago", show::seconds(age)))),
+                thread.cpus.to_string(),
             ]
         })
     }

@@ -47,7 +47,7 @@ impl Jobs {
         let now_at = client.cluster()?.now_at;
         let headings = [
             "ID", "TENANT", "NAME", "STATE", "THREADS", "NODES", "MEMORY", "PROGRESS", "TIME",
-            "CPU", "PEAK", "TASKS", "WHY",
+            "CPU", "PEAK", "TASKS", "CPUS", "WAITS", "WHY",
         ];
         self.format.list(&jobs, headings, |job| {
             [
@@ -68,6 +68,11 @@ impl Jobs {
                     job.tasks
                         .map(|it| format!("{}/{}", it.total - it.queued - it.running, it.total)),
                 ),
+                job.cpus.to_string(),
+                show::waits(match &job.thread_time.recent_threads {
+                    none if none.is_empty() => &job.thread_time.total_s,
+                    recent => recent,
+                }),
                 job.waiting.clone().or(job.reason.clone()).unwrap_or_default(),
             ]
         })

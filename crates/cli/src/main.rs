@@ -10,17 +10,16 @@ mod cluster;
 mod compile;
 mod dev;
 mod doctor;
-mod fetch;
-mod fetched_links;
 mod follow;
 mod health;
 mod interrupts;
 mod jobs;
 mod listings;
-mod own_folders;
 mod private_cluster;
 mod processes;
+mod results;
 mod run;
+mod sbatch;
 mod show;
 mod status_line;
 mod stdin;
@@ -72,7 +71,7 @@ For C, C++ or Fortran, see `tidewater help mpicc`.")]
     Mpicxx(compile::Args),
     /// The same for Fortran
     Mpifort(compile::Args),
-    Run(run::Args),
+    Run(Box<run::Args>),
     #[command(after_help = "Example: tidewater wait 3f2a && tidewater fetch 3f2a")]
     Wait(jobs::Wait),
     #[command(after_help = "\
@@ -187,7 +186,7 @@ fn main() -> ExitCode {
                 });
             }
         };
-    let status = command.run().unwrap_or_else(|error| {
+    let status = survive_file_size_limit().and_then(|()| command.run()).unwrap_or_else(|error| {
         if is_broken_pipe(&error) {
             return STATUS_BROKEN_PIPE;
         }
@@ -234,6 +233,7 @@ impl Command {
             Self::Dev(args) => args.run(),
             Self::Etcd(args) => {
                 log_to_stderr();
+                tidewater_storage::DiskBlock::require_pages(&args.dir)?;
                 tidewater_catalog::member::main(args)
             }
             Self::Doctor => doctor::run(),
@@ -255,6 +255,12 @@ impl Command {
         }
         .map(|()| 0)
     }
+}
+
+/// A write past `ulimit -f` then fails, as on a full disk. Unlike ignoring the signal, this is not passed on to other programs.
+fn survive_file_size_limit() -> Result<()> {
+    signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Default::default())?;
+    Ok(())
 }
 
 /// Two releases can run side by side only if these agree.

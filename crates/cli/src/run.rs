@@ -4,7 +4,7 @@
 
 use crate::interrupts::Canceller;
 use crate::private_cluster::PrivateCluster;
-use crate::{fetch, follow, is_broken_pipe, show, stdin};
+use crate::{follow, is_broken_pipe, results, sbatch, show, stdin};
 use anyhow::{Context, Result, ensure};
 use std::{
     collections::BTreeMap,
@@ -17,10 +17,11 @@ use std::{
     time::Duration,
 };
 use tempfile::TempDir;
-use tidewater_client::{CONFIG_VARIABLE, Client, Error, Launch};
+use tidewater_client::{CONFIG_VARIABLE, Client, Error, Launch, Snapshot, Workspace};
+use tidewater_client::{late::Serving, sharing::Policy};
 use tidewater_model::{
     Recovery,
-    api::{JobInfo, STATUS_CANCELLED, Submit},
+    api::{Batch, JobInfo, STATUS_CANCELLED, Submit},
     objects::Url,
     units::{ParseUnitError, parse_duration, parse_size},
 };
@@ -28,50 +29,45 @@ use tidewater_model::{
 /// Start a job, stream its output, and exit with its status
 ///
 /// Each of the job's threads runs the program's `main`, with TIDEWATER_RANK and TIDEWATER_SIZE set.
-/// Files that it writes are fetched when it ends. Ctrl-C cancels it. If no cluster is configured, a
-/// private one is started on this machine for this job alone.
+/// It starts in the current folder, and is sent files from there and installed software as it needs them.
+/// What it changes comes back when it ends. Ctrl-C cancels it. If no cluster is configured, a
+/// private one is started on this machine for this job alone. A script's #SBATCH lines stand in for flags that are not given.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
   tidewater run -n 64 ./solver -- --steps 1000
-  tidewater run --input in.bam samtools -- view -c in.bam
-  tidewater run --input genome.fa --input reads/ --memory 2GiB ./align -- genome.fa reads
+  tidewater run samtools -- view -c in.bam
+  tidewater run --cpus 16 bwa -- mem -t 16 genome.fa reads.fq > reads.sam
+  tidewater run --input /data/genome.fa --memory 2GiB ./align -- /data/genome.fa reads
   tidewater run --array 0-199%20 --name sweep --time 2h ./simulate
   job=$(tidewater run --detach -n 500 ./solver) && tidewater wait $job")]
 pub struct Args {
     /// Whose share and quota to use [default: the token's tenant]
     #[arg(long)]
     tenant: Option<String>,
-    /// How many threads to start
-    #[arg(short = 'n', long, default_value_t = 1, value_name = "N")]
+    /// How many threads to start [default: 1]
+    #[arg(short = 'n', long, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..))]
-    threads: u64,
+    threads: Option<u64>,
+    /// Let the program's own threads and commands run in parallel, on up to this many cores of one node [default: 1]
+    #[arg(short = 'c', long, value_name = "N")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    cpus: Option<u32>,
     /// Cap each thread's memory, spawned ones too; reserves nothing
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
-    /// A file or folder that the job can read by this path or by its base name; may be repeated.
-    /// Nodes fetch s3://BUCKET/KEY and file:///SHARED/PATH as they are read, and a folder's URL ends in /
+    /// A file or folder to send with the job, which finds it at this path; may be repeated. Needed outside the
+    /// current folder, and with --detach. Nodes fetch s3://BUCKET/KEY and file:///SHARED/PATH as they are read,
+    /// and a folder's URL ends in /
     #[arg(long = "input", value_name = "PATH|URL")]
     inputs: Vec<PathBuf>,
-    // These three keep a command that was not written for Tidewater from going another way than it does
-    // natively. They are off because jobs count on base names, and on doing without optional commands.
-    // Only the Snakemake profile uses them. See journal/bugs/rules-differ-from-a-local-run.md.
-    /// Give inputs only the paths that name them here
-    #[arg(long, hide = true)]
-    no_base_names: bool,
-    /// Ship each command that the arguments or a shell script name, and fail the job if it executes another of yours
-    #[arg(long, hide = true)]
-    find_commands: bool,
-    /// Show only the names in this relative folder, and fail the job if it uses one of those files
-    #[arg(long, hide = true)]
-    withhold: Vec<PathBuf>,
     /// Publish the job's files in this folder, s3://BUCKET/PREFIX or file:///SHARED/PATH, once it has succeeded
     #[arg(long, value_name = "URL")]
     output: Option<Url>,
-    /// Another command to ship, with its libraries, and put on the job's PATH; may be repeated
+    /// Another command to send ahead, with its libraries, and put on the job's PATH; may be repeated
     #[arg(long, value_name = "COMMAND")]
     with: Vec<PathBuf>,
-    /// A folder to ship, read-only at its own path, with its bin on the job's PATH; may be repeated
+    /// A folder of software to send ahead, read-only at its own path, with its bin on the job's PATH; may be repeated
     #[arg(long = "image", value_name = "DIR")]
     images: Vec<PathBuf>,
     /// What rank 0 reads as its standard input, or - to wait for yours [default: what is piped in]
@@ -102,27 +98,12 @@ pub struct Args {
     // This frees the terminal. It is off so that `run` acts as the program itself would. Turn it on
     // in scripts and for long jobs. Nothing was measured, and no journal entry covers it.
     /// Print the job's id and return at once
-    #[arg(long, short)]
+    #[arg(long, short, conflicts_with_all = ["destination", "label", "tentative"])]
     detach: bool,
-    /// Where to put the files that the job writes
-    #[arg(long, default_value = ".", value_name = "DIR", conflicts_with = "detach")]
-    output_dir: PathBuf,
-    // Only the Snakemake profile uses this. It is off because a link to a folder is then right only
-    // once the files have been moved. See journal/bugs/tasks-link-leads-to-another-tasks-file.md.
-    /// The files will be moved from --output-dir to this folder
-    #[arg(long, hide = true)]
-    staged: bool,
-    // This keeps the job's own names for its files. It is off because it destroys local files. Turn
-    // it on when those are an earlier run's, and can go. Nothing was measured, and no journal entry
-    // covers it.
-    /// Replace local files of the same names, instead of writing NAME.job-ID beside them
-    #[arg(long, conflicts_with = "detach")]
-    overwrite: bool,
-    // This shows which thread wrote what. It is off so that output is exactly the program's. Turn
-    // it on to debug a job of many threads. Nothing was measured, and no journal entry covers it.
-    /// Start each line of output with the thread that wrote it
-    #[arg(long, conflicts_with = "detach")]
-    label: bool,
+    #[command(flatten)]
+    destination: results::Destination,
+    #[command(flatten)]
+    showing: follow::Showing,
     #[command(flatten)]
     batch: crate::batch::Args,
     /// An x86-64 Linux executable or a script, by path or on PATH; its interpreter and libraries go with it
@@ -143,7 +124,7 @@ impl Args {
         let remote_inputs = remote_inputs.map_err(anyhow::Error::msg)?;
         let stdin = stdin::prepare(self.stdin.as_deref(), self.detach)?;
         if !self.detach {
-            fetch::check_folder(&self.output_dir)?;
+            self.destination.check()?;
         }
         let mut private = (!self.detach && env::var_os(CONFIG_VARIABLE).is_none())
             .then(|| PrivateCluster::start(private_folder()?))
@@ -153,7 +134,7 @@ impl Args {
             None => crate::connect()?,
         };
         let publishes = self.output.is_some();
-        let launch = Launch {
+        let mut launch = Launch {
             program: self.program,
             with: self.with,
             images: self.images,
@@ -161,31 +142,34 @@ impl Args {
             // Of two values for one name, the later counts.
             env: Vec::from_iter(BTreeMap::from_iter(self.env)),
             inputs: self.inputs,
-            no_base_names: self.no_base_names,
-            find_commands: self.find_commands,
-            withheld: self.withhold,
+            stdin_source: stdin::source(self.stdin.as_deref()),
+            workspace: Some(Workspace::current()?),
             remote_inputs,
             output: self.output,
             s3: None,
-            ranks: self.threads,
+            ranks: self.threads.unwrap_or(1),
+            cpus: self.cpus.unwrap_or(1),
             tenant: self.tenant,
             memory_cap_bytes: self.memory,
             checkpoint_every: self.checkpoint_every.0,
             one_cpu_kind: self.one_cpu_kind,
             recovery: self.recovery,
-            batch: self.batch.into(),
+            batch: Batch { attached: !self.detach, ..self.batch.into() },
         };
+        let given = sbatch::Given { ranks: self.threads.is_some(), cpus: self.cpus.is_some() };
+        sbatch::apply(&mut launch, given)?;
         let attached = client.with_patience(follow::PATIENCE);
         let parting = private.as_ref().map_or_else(
             || "the job may still be running; see `tidewater jobs`".into(),
             PrivateCluster::how_to_reach,
         );
         let launch = stdin.given_to(launch);
-        let (prepared, inputs) = (upload(&client, &launch)?, launch.input_paths()?);
+        let (snapshot, prepared) = take_and_upload(&client, &launch)?;
         let canceller = Canceller::on_interrupts(attached.clone(), parting)?;
-        let submitted = submit(&client, &launch, prepared)?;
+        let submitted = submit(&client, &launch, &snapshot, prepared)?;
         drop(stdin);
         if self.detach {
+            await_listing(&attached, &launch, &submitted, &canceller)?;
             if canceller.watch(submitted.id)? {
                 show::note(format_args!("job {} was cancelled", submitted.id));
                 return Ok(STATUS_CANCELLED);
@@ -195,56 +179,114 @@ impl Args {
         let is_private = private.is_some();
         let mut keep_cluster =
             |_: &anyhow::Error| private.iter_mut().for_each(PrivateCluster::keep_folder);
-        let (ended, printed) =
-            attend(&attached, &submitted, self.label, &canceller).inspect_err(&mut keep_cluster)?;
+        let policy = snapshot.policy().clone();
+        let serving = attached.serve_late(submitted.id, policy.clone(), snapshot);
+        let attended = attend(&attached, &submitted, self.showing, &canceller);
+        note_needs(&launch, &serving, &policy);
+        let (ended, printed) = attended.inspect_err(&mut keep_cluster)?;
 
         let (job, has_failed) = (ended.id, ended.exit_status != Some(0));
         // Files that were meant for a store may be too large for this machine, but a private cluster is about to go.
         if !publishes || is_private && has_failed {
-            fetch::files(
-                &attached,
-                job.into(),
-                &self.output_dir,
-                fetch::Options { overwrite: self.overwrite, is_staged: self.staged },
-                &inputs,
-                &mut Vec::new(),
-            )
-            .with_context(|| format!("cannot fetch the job's files; try `tidewater fetch {job}`"))
-            .inspect_err(&mut keep_cluster)?;
+            let applied = self
+                .destination
+                .fetch(&attached, &ended, true, &mut Vec::new())
+                .with_context(|| {
+                    format!("cannot fetch the job's files; try `tidewater fetch {job}`")
+                })
+                .inspect_err(&mut keep_cluster)?;
+            if !has_failed {
+                applied.check().inspect_err(&mut keep_cluster)?;
+            }
         } else if has_failed {
             show::note(format_args!(
                 "`tidewater fetch {job}` gets the files that were not published"
             ));
+        } else if let Ok(Some(name)) = results::unpublished(&attached, &ended) {
+            show::note(format_args!(
+                "what the job removed, or changed outside its working folder, is not published, such as {name:?}; `tidewater fetch {job}` applies it here"
+            ));
+            private.iter_mut().for_each(PrivateCluster::keep_folder);
         } else if let Some(cluster) = &mut private
             && attached.all_files(job).map_or(true, |all| all.iter().any(|it| it.link.is_some()))
         {
             // Links are not published, and the job's notice says that `fetch` gets them.
             cluster.keep_folder();
         }
-        if let Err(missing) = fetch::check_complete(&ended) {
+        if let Err(missing) = results::check_complete(&ended) {
             show::note(missing);
         }
         printed.and_then(|()| follow::exit_status(&ended))
     }
 }
 
-fn upload(client: &Client, launch: &Launch) -> Result<Submit, Error> {
+/// S3 keeps no trace of what is removed from a folder. So the user must not be told of the job until that has been listed.
+fn await_listing(
+    client: &Client,
+    launch: &Launch,
+    job: &JobInfo,
+    canceller: &Canceller,
+) -> Result<()> {
+    let has_folder = launch.remote_inputs.iter().any(|it| it.bucket().is_some() && it.is_folder());
+    if job.awaits_listing && has_folder && launch.batch.after.is_empty() {
+        show::note(format_args!("waiting for the store to list the inputs of job {}", job.id));
+        while !canceller.watch(job.id)? && client.job(job.id)?.awaits_listing {
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    }
+    Ok(())
+}
+
+/// Begins again if a file changes meanwhile, as when another job delivers its part of a table.
+fn take_and_upload(client: &Client, launch: &Launch) -> Result<(Snapshot, Submit), Error> {
+    let mut tries_left = 5;
+    loop {
+        let snapshot = Snapshot::take(launch)?;
+        let prepared = upload(client, launch, &snapshot);
+        tries_left -= 1;
+        match snapshot.changed_file() {
+            None => return Ok((snapshot, prepared?)),
+            Some(path) if tries_left == 0 => {
+                let why =
+                    "it changed while it was being sent; wait until it is written, or give a copy";
+                return Err(Error::Invalid(format!("{}: {why}", path.display())));
+            }
+            Some(_) => {}
+        }
+    }
+}
+
+fn upload(client: &Client, launch: &Launch, snapshot: &Snapshot) -> Result<Submit, Error> {
     let bar = show::bar("uploading {msg} {wide_bar} {bytes}/{total_bytes}");
-    client.prepare(launch, &mut |upload| {
+    client.prepare_from(launch, snapshot, &mut |upload| {
         bar.set_message(upload.path.display().to_string());
         bar.set_length(upload.total_bytes);
         bar.set_position(upload.sent_bytes);
     })
 }
 
+fn note_needs(launch: &Launch, serving: &Serving, policy: &Policy) {
+    let needs = launch.workspace.as_ref().and_then(|it| it.needs(launch));
+    if let Some(Err(error)) = needs.map(|it| it.add(serving.granted(), policy)) {
+        show::note(format_args!(
+            "cannot note what the job needed, for a later `run --detach`: {error}"
+        ));
+    }
+}
+
 /// A request that went unanswered may have been admitted, so it is repeated under the same key once
 /// a controller answers. Giving up sooner would have a script start the job twice.
-fn submit(client: &Client, launch: &Launch, prepared: Submit) -> Result<JobInfo> {
-    let mut submitted = client.start_prepared(launch, prepared.clone());
+fn submit(
+    client: &Client,
+    launch: &Launch,
+    snapshot: &Snapshot,
+    prepared: Submit,
+) -> Result<JobInfo> {
+    let mut submitted = client.start_prepared(launch, snapshot, prepared.clone());
     if let Err(Error::Unreachable { .. }) = submitted {
         show::note("waiting to learn whether the job was admitted");
         let answered = client.with_patience(follow::PATIENCE).cluster();
-        submitted = answered.and_then(|_| client.start_prepared(launch, prepared));
+        submitted = answered.and_then(|_| client.start_prepared(launch, snapshot, prepared));
     }
     match submitted {
         Err(error @ Error::Unreachable { .. }) => {
@@ -259,10 +301,10 @@ fn submit(client: &Client, launch: &Launch, prepared: Submit) -> Result<JobInfo>
 fn attend(
     client: &Client,
     submitted: &JobInfo,
-    label: bool,
+    showing: follow::Showing,
     canceller: &Canceller,
 ) -> Result<(JobInfo, Result<()>)> {
-    let (job, printer) = (submitted.id, follow::Printer::new(submitted, label, None));
+    let (job, printer) = (submitted.id, follow::Printer::new(submitted, showing, None));
     let lost =
         || format!("lost touch with job {job}, which carries on; try `tidewater wait {job}`");
     canceller.watch(job).with_context(lost)?;

@@ -11,7 +11,7 @@ use std::{
     os::fd::AsFd,
     time::Duration,
 };
-use tidewater_model::units::Elapsed;
+use tidewater_model::{thread_time, units::Elapsed};
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct Format {
@@ -84,6 +84,11 @@ pub fn note(text: impl Display) {
 
 pub fn or_dash(value: Option<impl Display>) -> String {
     value.map_or("-".into(), |value| value.to_string())
+}
+
+/// Why threads did not run.
+pub fn waits(times: &thread_time::ByState) -> String {
+    or_dash(Some(thread_time::summary(times)).filter(|it| !it.is_empty()))
 }
 
 /// A state, spelt as in JSON.

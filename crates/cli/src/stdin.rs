@@ -55,6 +55,12 @@ impl Stdin {
     }
 }
 
+/// The file that it comes from, if any.
+pub fn source(chosen: Option<&Path>) -> Option<PathBuf> {
+    let redirected = || std::fs::read_link(OWN_PATH).ok();
+    chosen.filter(|it| *it != "-").map(Path::to_owned).or_else(redirected).filter(|it| it.is_file())
+}
+
 /// Decides what the job reads. `chosen` is the value of `--stdin`.
 pub fn prepare(chosen: Option<&Path>, detach: bool) -> Result<Stdin> {
     let mut own = File::from(io::stdin().as_fd().try_clone_to_owned()?);

@@ -56,7 +56,7 @@ fn screen(mut view: Overview, rows: usize) -> String {
         "{} of {} nodes up, {:.1} of {cpus:.1} CPUs in use, {} threads, {} moving",
         up().count(),
         view.nodes.len(),
-        up().fold(0.0, |sum, node| sum + used(node)),
+        view.used_cpus,
         up().map(|node| node.threads).sum::<u64>(),
         view.moving.iter().map(|order| order.threads).sum::<u64>()
     );

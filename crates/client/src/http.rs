@@ -3,7 +3,7 @@
 //! Invariant: a controller is believed only if the cluster's authority certified it as one. Its
 //! host name plays no part, so it can be reached by any address, or through a tunnel.
 
-use crate::{Config, Error};
+use crate::{Config, Error, tcp::Dialler};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
     fmt::Display,
@@ -19,7 +19,7 @@ use ureq::{
     tls::{Certificate, RootCerts, TlsConfig},
     unversioned::{
         resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver},
-        transport::{DefaultConnector, NextTimeout},
+        transport::{Connector, NextTimeout, RustlsConnector},
     },
 };
 
@@ -29,6 +29,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) const SILENCE: Duration = Duration::from_secs(20);
 /// For whole files, which may first have to be copied between controllers.
 pub(crate) const LONG_SILENCE: Duration = Duration::from_secs(120);
+/// An upload that stands still for this long is tried again, from where it had got to.
+pub(crate) const STALL: Duration = Duration::from_secs(40);
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LAST_BACKOFF: Duration = Duration::from_millis(500);
 
@@ -191,12 +193,13 @@ impl Controller {
             .proxy(None)
             .max_redirects(0)
             .timeout_connect(Some(CONNECT_TIMEOUT))
-            .timeout_per_write(Some(LONG_SILENCE));
+            .timeout_per_write(Some(STALL));
+        let connector = Dialler { timeout: CONNECT_TIMEOUT }.chain(RustlsConnector::default());
         Ok(Self {
             url: url.into(),
             attempt: (0, 0),
             authorization: format!("Bearer {}", config.token.trim()),
-            agent: Agent::with_parts(settings.build(), DefaultConnector::new(), ConnectTo(uri)),
+            agent: Agent::with_parts(settings.build(), connector, ConnectTo(uri)),
         })
     }
 

@@ -1,26 +1,24 @@
 //! From files on this machine to a running job. A file that the cluster has is not sent again.
 
-use crate::image::{self, Files, Image};
-use crate::input_files::InputFiles;
 use crate::pack::{Pack, ordinary_file_bytes};
-use crate::{Client, Error, http::LONG_SILENCE};
+use crate::prefetch::Files;
+use crate::{Client, Error, FetchRecord, Mappings, Snapshot, Workspace, originals};
+use rayon::prelude::*;
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::File,
-    io::{self, Read},
+    io,
     path::{Path, PathBuf},
     time::Duration,
 };
 use tidewater_model::{
     Digest, STDIN_VARIABLE,
     api::{Batch, ClusterInfo, InputRef, JobInfo, Submit},
-    image::{ATTRIBUTES, FIXED, MANIFEST, is_code},
+    changes::Origin,
+    image::{FIXED, MANIFEST, is_code},
     objects::{InputUrl, S3Config, Stores, Url},
     stored,
-};
-use ureq::{
-    SendBody,
-    http::{Method, Request, header},
+    workspace::{SOFTWARE_VIEW, VIEW},
 };
 
 /// A longer list of inputs would weigh on the job's record, so its files are sent in packs.
@@ -41,13 +39,13 @@ pub struct Launch {
     pub images: Vec<PathBuf>,
     pub args: Vec<String>,
     pub env: Vec<(String, String)>,
-    /// Files and folders. The job finds each at the path that names it here, and by its base name if that is free.
+    /// Files and folders that are sent with the job, wherever they lie.
     pub inputs: Vec<PathBuf>,
-    pub no_base_names: bool,
-    /// Ships each command that the arguments or a shell script name, and fails the job if it executes another that this machine has.
-    pub find_commands: bool,
-    /// Relative paths of files and folders that the job can only list. It fails if it uses one of those files.
-    pub withheld: Vec<PathBuf>,
+    /// The file that its standard input is a copy of.
+    pub stdin_source: Option<PathBuf>,
+    /// With one, the job finds every file at its own path. With none, it starts in a folder that holds only its inputs,
+    /// under their base names.
+    pub workspace: Option<Workspace>,
     /// More inputs, which nodes fetch as they are read.
     pub remote_inputs: Vec<Url>,
     /// The folder in which its files are published.
@@ -55,6 +53,8 @@ pub struct Launch {
     /// By default, as the `AWS_` variables say.
     pub s3: Option<S3Config>,
     pub ranks: u64,
+    /// How many cores its one rank may use at once.
+    pub cpus: u32,
     pub tenant: Option<String>,
     pub memory_cap_bytes: Option<u64>,
     pub checkpoint_every: Option<Duration>,
@@ -82,13 +82,13 @@ impl Launch {
             args: Vec::new(),
             env: Vec::new(),
             inputs: Vec::new(),
-            no_base_names: false,
-            find_commands: false,
-            withheld: Vec::new(),
+            stdin_source: None,
+            workspace: None,
             remote_inputs: Vec::new(),
             output: None,
             s3: None,
             ranks: 1,
+            cpus: 1,
             tenant: None,
             memory_cap_bytes: None,
             checkpoint_every: Some(Duration::from_secs(60)),
@@ -98,8 +98,18 @@ impl Launch {
         }
     }
 
+    /// Where its program is on this machine.
+    pub fn find_program(&self) -> Result<PathBuf, Error> {
+        crate::prefetch::Commands::new(self)?.find(&self.program)
+    }
+
     pub(crate) fn stdin_name(&self) -> Option<&String> {
         self.env.iter().find(|(name, _)| name == STDIN_VARIABLE).map(|(_, file)| file)
+    }
+
+    /// Whether this one of its inputs is its standard input.
+    pub(crate) fn is_stdin(&self, input: &Path) -> bool {
+        self.stdin_name().is_some_and(|name| input.file_name().is_some_and(|it| it == &name[..]))
     }
 
     fn stores(&self, named: BTreeSet<(String, Url)>) -> Result<Stores, Error> {
@@ -126,6 +136,33 @@ fn are_too_many_to_list(files: &Files) -> bool {
     files.keys().map(|name| name.len() + LISTED_BYTES).sum::<usize>() > LONGEST_LIST_BYTES
 }
 
+struct Packs {
+    data: Vec<Pack>,
+    software: Vec<Pack>,
+}
+
+/// Says which files are uploaded one by one, and which in packs.
+fn divide(
+    launch: &Launch,
+    Snapshot { ahead, copies, .. }: &Snapshot,
+) -> Result<(Files, Packs), Error> {
+    let (mut files, mut others, mut packs) = (copies.clone(), ahead.others.clone(), Vec::new());
+    files.extend(ahead.inputs.clone());
+    let data = Pack::all(launch.take_files_to_pack(&mut files))?;
+    for folder in ahead.folders.iter().cloned() {
+        match folder.len() > MOST_UNPACKED_FILES {
+            true => packs.extend(Pack::all(folder)?),
+            false => others.extend(folder),
+        }
+    }
+    if are_too_many_to_list(&others) {
+        packs.extend(Pack::all(others.extract_if(.., |name, _| is_code(name)).collect())?);
+        packs.extend(Pack::all(std::mem::take(&mut others))?);
+    }
+    files.append(&mut others);
+    Ok((files, Packs { data, software: packs }))
+}
+
 /// A key for [`Submit`] that no other submission has.
 pub fn fresh_key() -> String {
     format!("{:032x}", rand::random::<u128>())
@@ -134,56 +171,68 @@ pub fn fresh_key() -> String {
 impl Client {
     /// Uploads what the job needs, and submits it.
     pub fn start(&self, launch: &Launch) -> Result<JobInfo, Error> {
-        self.start_prepared(launch, self.prepare(launch, &mut |_| ())?)
+        let snapshot = Snapshot::take(launch)?;
+        self.start_prepared(launch, &snapshot, self.prepare_from(launch, &snapshot, &mut |_| ())?)
     }
 
-    /// Submits what [`Client::prepare`] made of `launch`, uploading again if that is needed.
-    pub fn start_prepared(&self, launch: &Launch, prepared: Submit) -> Result<JobInfo, Error> {
+    /// Submits what [`Client::prepare_from`] made of `launch` and `snapshot`, uploading again if that is needed.
+    pub fn start_prepared(
+        &self,
+        launch: &Launch,
+        snapshot: &Snapshot,
+        prepared: Submit,
+    ) -> Result<JobInfo, Error> {
         match self.submit(&prepared) {
             // A controller may have failed with the only copy of an upload.
-            Err(error) if error.is_not_found() => {
-                self.submit(&Submit { key: prepared.key, ..self.prepare(launch, &mut |_| ())? })
-            }
+            Err(error) if error.is_not_found() => self.submit(&Submit {
+                key: prepared.key,
+                ..self.prepare_from(launch, snapshot, &mut |_| ())?
+            }),
             outcome => outcome,
         }
     }
 
-    /// Uploads what the job needs. The result can be submitted many times, under fresh keys.
+    /// As [`Client::prepare_from`], for this machine's files as they are now.
     pub fn prepare(&self, launch: &Launch, show: &mut dyn FnMut(Upload)) -> Result<Submit, Error> {
-        let (program, image) = image::gather(launch)?;
-        let found = image.as_ref().map_or(&[][..], |it| &it.inputs);
-        let InputFiles { mut files, remote, attributes, .. } =
-            InputFiles::gather(launch, found, image.as_ref().map(|it| &it.manifest))?;
-        let stores = launch.stores(remote)?;
+        self.prepare_from(launch, &Snapshot::take(launch)?, show)
+    }
+
+    /// Uploads what the job needs of `snapshot`. The result can be submitted many times, under fresh keys.
+    pub fn prepare_from(
+        &self,
+        launch: &Launch,
+        snapshot: &Snapshot,
+        show: &mut dyn FnMut(Upload),
+    ) -> Result<Submit, Error> {
+        let (ahead, stores) = (&snapshot.ahead, launch.stores(snapshot.remote.clone())?);
         let cluster = self.cluster()?;
-        let has_estimates = || {
-            let shipped = image.iter().flat_map(|it| it.folders.iter().chain([&it.others]));
-            shipped
-                .chain([&files])
-                .flat_map(Files::values)
-                .chain([&program])
-                .any(|it| crate::estimates::are_in(it))
-        };
-        let one_cpu_kind = launch.one_cpu_kind || cluster.has_mixed_cpus && has_estimates();
-        let packs = Pack::all(launch.take_files_to_pack(&mut files))?;
-        if cluster.job_format < ClusterInfo::JOB_FORMAT {
+        let is_new = launch.cpus > 1 || snapshot.origin.is_some();
+        let job_format = if is_new { ClusterInfo::JOB_FORMAT } else { 1 };
+        if cluster.job_format < job_format {
             return Err(Error::Invalid(
                 "the cluster runs an earlier release, which would misread this job; upgrade it, or use its own `tidewater`".into(),
             ));
         }
-        let program = self.upload(&program, show)?;
-        let mut inputs = self.upload_inputs(files, packs, show)?;
-        if !attributes.by_name.is_empty() || !attributes.second_names.is_empty() {
+        let has_estimates = || {
+            let sent = ahead.folders.iter().chain([&ahead.others, &ahead.inputs, &snapshot.copies]);
+            sent.flat_map(Files::values)
+                .chain([&ahead.program])
+                .any(|it| crate::estimates::are_in(it))
+        };
+        let one_cpu_kind = launch.one_cpu_kind || cluster.has_mixed_cpus && has_estimates();
+        let (files, packs) = divide(launch, snapshot)?;
+        let program = self.upload(&ahead.program, show)?;
+        let mut inputs = self.upload_inputs(snapshot, files, packs, show)?;
+        let (view, software) = snapshot.encode_view().unzip();
+        let described = [
+            (MANIFEST, ahead.manifest.as_ref().map(stored::encode)),
+            (VIEW, view),
+            (SOFTWARE_VIEW, software),
+            (FIXED, ahead.has_fixed_programs.then(Vec::new)),
+        ];
+        for (name, bytes) in described.into_iter().filter_map(|(name, it)| Some((name, it?))) {
             // It is no file of the user's, so its upload is not shown.
-            inputs.push(self.upload_bytes(
-                ATTRIBUTES,
-                &stored::encode(&attributes),
-                &mut |_| (),
-            )?);
-        }
-        let env = image.as_ref().map_or(&launch.env, |image| &image.env).clone();
-        if let Some(image) = image {
-            inputs.extend(self.upload_image(image, show)?);
+            inputs.push(self.upload_bytes(name, &bytes, &mut |_| ())?);
         }
         Ok(Submit {
             key: fresh_key(),
@@ -191,41 +240,42 @@ impl Client {
             name: base_name(&launch.program)?,
             program,
             args: launch.args.clone(),
-            env,
+            env: ahead.env.clone(),
             inputs,
             ranks: launch.ranks,
+            cpus: launch.cpus,
             memory_cap_bytes: launch.memory_cap_bytes,
             checkpoint_every_s: launch.checkpoint_every.map(|every| every.as_secs_f64()),
             one_cpu_kind,
             recovery: launch.recovery,
-            batch: launch.batch.clone(),
+            batch: Batch { origin: self.origin_of(launch, snapshot)?, ..launch.batch.clone() },
             stores,
         })
     }
 
-    fn upload_image(
-        &self,
-        image: Image,
-        show: &mut dyn FnMut(Upload),
-    ) -> Result<Vec<InputRef>, Error> {
-        let Image { manifest, folders, mut others, has_fixed_programs, .. } = image;
-        let mut packs = Vec::new();
-        for mut files in folders {
-            match files.len() > MOST_UNPACKED_FILES {
-                true => packs.extend(Pack::all(files)?),
-                false => others.append(&mut files),
+    /// It names the jobs before this one whose changes the snapshot lacks.
+    fn origin_of(&self, launch: &Launch, snapshot: &Snapshot) -> Result<Option<Origin>, Error> {
+        let Some(mut origin) = snapshot.origin.clone() else { return Ok(None) };
+        for name in &launch.batch.after {
+            let job = match self.job(name) {
+                // The submission says what is wrong with it.
+                Err(Error::Refused { .. }) => continue,
+                job => job?.id,
+            };
+            origin.earlier.extend(self.origin(job)?.into_iter().flat_map(|it| it.earlier));
+            origin.earlier.push(job.to_string());
+        }
+        let mut seen = BTreeSet::new();
+        for id in std::mem::take(&mut origin.earlier) {
+            let Ok(job) = id.parse() else { continue };
+            let folders = FetchRecord::folders_of(job, snapshot.taken_ns);
+            if seen.insert(id.clone()) && !folders.contains(Path::new("/")) {
+                let folders = Vec::from_iter(folders.iter().map(|it| it.to_string_lossy().into()));
+                origin.applied_in.extend((!folders.is_empty()).then(|| (id.clone(), folders)));
+                origin.earlier.push(id);
             }
         }
-        if are_too_many_to_list(&others) {
-            packs.extend(Pack::all(others.extract_if(.., |name, _| is_code(name)).collect())?);
-            packs.extend(Pack::all(std::mem::take(&mut others))?);
-        }
-        let mut inputs = self.upload_inputs(others, packs, show)?;
-        inputs.push(self.upload_bytes(MANIFEST, &stored::encode(&manifest), show)?);
-        if has_fixed_programs {
-            inputs.push(self.upload_bytes(FIXED, &[], &mut |_| ())?);
-        }
-        Ok(inputs)
+        Ok(Some(origin))
     }
 
     fn upload_bytes(
@@ -234,29 +284,45 @@ impl Client {
         bytes: &[u8],
         show: &mut dyn FnMut(Upload),
     ) -> Result<InputRef, Error> {
-        let digest = self.upload_contents(name.as_ref(), || Ok(bytes), show)?;
+        let digest = self.upload_contents(name.as_ref(), None, || Ok(bytes), show)?;
         Ok(InputRef { name: name.into(), digest, is_pack: false })
     }
 
     fn upload_inputs(
         &self,
+        snapshot: &Snapshot,
         files: Files,
-        packs: Vec<Pack>,
+        packs: Packs,
         show: &mut dyn FnMut(Upload),
     ) -> Result<Vec<InputRef>, Error> {
+        let is_fetched_here = snapshot.origin.is_some();
+        let is_asked = is_fetched_here || !packs.software.is_empty();
+        let mapped = if is_asked { Mappings::now() } else { Mappings::default() };
+        let data = packs.data.iter().filter(|_| is_fetched_here);
+        let mut sent = Vec::from_iter(data.flat_map(Pack::digests));
         let mut inputs: Vec<_> = files
-            .into_iter()
+            .iter()
             .map(|(name, path)| {
                 let digest = match name.ends_with('/') {
-                    true => self.upload_contents(&path, || Ok(io::empty()), show)?,
-                    false => self.upload(&path, show)?,
+                    true => self.upload_contents(path, None, || Ok(io::empty()), show)?,
+                    false => self.upload(path, show)?,
                 };
-                Ok(InputRef { name, digest, is_pack: false })
+                sent.push((path, digest));
+                Ok(InputRef { name: name.clone(), digest, is_pack: false })
             })
             .collect::<Result<_, Error>>()?;
-        for pack in packs {
+        if is_fetched_here {
+            originals::note(snapshot.taken_ns, &sent, &mapped);
+        }
+        // Data is always hashed again, since a store through a mapping may leave its times alone.
+        let software = packs
+            .software
+            .par_iter()
+            .map(|it| Ok((it, Some(it.remembered_hash(&mapped, snapshot.taken_ns)?))));
+        let software: Vec<_> = software.collect::<Result<_, Error>>()?;
+        for (pack, known) in packs.data.iter().map(|it| (it, None)).chain(software) {
             let name = pack.name();
-            let digest = self.upload_contents(Path::new(&name), || Ok(pack.open()), show)?;
+            let digest = self.upload_contents(Path::new(&name), known, || Ok(pack.open()), show)?;
             inputs.push(InputRef { name, digest, is_pack: true });
         }
         Ok(inputs)
@@ -264,58 +330,7 @@ impl Client {
 
     fn upload(&self, path: &Path, show: &mut dyn FnMut(Upload)) -> Result<Digest, Error> {
         ordinary_file_bytes(path)?;
-        self.upload_contents(path, || File::open(path), show)
-    }
-
-    /// `path` is only for messages.
-    fn upload_contents<R: Read>(
-        &self,
-        path: &Path,
-        open: impl Fn() -> io::Result<R>,
-        show: &mut dyn FnMut(Upload),
-    ) -> Result<Digest, Error> {
-        let open = || open().map_err(Error::file(path));
-        let mut hasher = blake3::Hasher::new();
-        hasher.update_reader(open()?).map_err(Error::file(path))?;
-        let (digest, total_bytes) = (Digest(hasher.finalize().into()), hasher.count());
-
-        let route = format!("blobs/{digest}");
-        // The leader answers only once it has read the whole file back, and it is on a majority of disks.
-        self.however_long(|| {
-            match self.bytes(Method::HEAD, &route) {
-                Ok(_) => return Ok(()),
-                Err(error) if error.is_not_found() => {}
-                // A reply to HEAD has no body to give the reason in.
-                Err(error @ Error::Refused { .. }) => {
-                    return Err(self.cluster().err().unwrap_or(error));
-                }
-                Err(error) => return Err(error),
-            }
-            self.retry(|controller| {
-                let upload = Upload { path, sent_bytes: 0, total_bytes };
-                let mut file = Watched { file: open()?.take(total_bytes), upload, show };
-                let request = Request::put("/").header(header::CONTENT_LENGTH, total_bytes);
-                controller.run(request, &route, SendBody::from_reader(&mut file), LONG_SILENCE)
-            })
-            .map(drop)
-        })?;
-        Ok(digest)
-    }
-}
-
-/// Reports on a file as it is read.
-struct Watched<'a, R> {
-    file: io::Take<R>,
-    upload: Upload<'a>,
-    show: &'a mut dyn FnMut(Upload),
-}
-
-impl<R: Read> Read for Watched<'_, R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let len = self.file.read(buffer)?;
-        self.upload.sent_bytes += len as u64;
-        (self.show)(self.upload);
-        Ok(len)
+        self.upload_file(path, &File::open(path).map_err(Error::file(path))?, show)
     }
 }
 

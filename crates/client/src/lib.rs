@@ -12,26 +12,36 @@
 //! # Ok::<(), tidewater_client::Error>(())
 //! ```
 
+mod cache;
 mod config;
 mod download;
 mod error;
 mod estimates;
+mod fetch_record;
 mod http;
-mod image;
-mod input_files;
-mod input_names;
+pub mod late;
 mod launch;
 mod lines;
+mod mappings;
+mod originals;
 mod pack;
+mod prefetch;
+pub mod relinks;
 mod routes;
 mod s3;
+pub mod sharing;
+mod snapshot;
 mod spool;
+mod tcp;
+mod upload;
 
 pub use config::{CONFIG_VARIABLE, Config};
 pub use error::Error;
+pub use fetch_record::{FetchRecord, state_folder};
 pub use http::Client;
-pub use input_files::InputPaths;
-pub use input_names::{JOB_FOLDER, join as join_path, path_from};
 pub use launch::{Launch, Upload, fresh_key};
 pub use lines::Lines;
+pub use mappings::Mappings;
+pub use originals::Originals;
 pub use routes::Output;
+pub use snapshot::{Snapshot, Workspace};

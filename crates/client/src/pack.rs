@@ -1,11 +1,16 @@
 //! Reads many files as one [pack](tidewater_model::pack), without making a copy of them.
 
-use crate::Error;
+use crate::cache::{Sources, remembered};
+use crate::upload::Contents;
+use crate::{Error, Mappings, originals};
+use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Cursor, Read};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use tidewater_model::{PAGE_BYTES, pack};
+use tidewater_model::workspace::Version;
+use tidewater_model::{Digest, PAGE_BYTES, pack};
 
 /// A pack is closed once it has this much, since a change to one file has its whole pack sent again.
 const USUAL_BYTES: u64 = 64 << 20;
@@ -45,7 +50,7 @@ impl Pack {
             true => Ok(Member { name, path: None, bytes: 0 }),
             false => Ok(Member { name, bytes: ordinary_file_bytes(&path)?, path: Some(path) }),
         };
-        let members: Vec<_> = files.into_iter().map(measure).collect::<Result<_, Error>>()?;
+        let members: Vec<_> = files.into_par_iter().map(measure).collect::<Result<_, Error>>()?;
         let total_bytes: u64 = members.iter().map(Member::padded_bytes).sum();
         let full_bytes = USUAL_BYTES.max(total_bytes / MOST_PACKS);
         let (mut packs, mut last_bytes) = (Vec::new(), full_bytes);
@@ -63,6 +68,39 @@ impl Pack {
     /// What messages call it.
     pub fn name(&self) -> String {
         format!("{} and the files packed with it", self.0[0].name)
+    }
+
+    /// Its hash and its length, which are remembered for as long as its files stay as they are.
+    /// Their times must show that. `mapped` was read after `taken_ns`, so it may lack a file that has changed since.
+    pub fn remembered_hash(
+        &self,
+        mapped: &Mappings,
+        taken_ns: i64,
+    ) -> Result<(Digest, u64), Error> {
+        let files = || self.0.iter().map(|it| (&it.name, &it.path, it.bytes));
+        let sources = |_: &_, sources: &mut Sources| {
+            let mut in_memory = BTreeMap::new();
+            for path in files().filter_map(|it| it.1.as_ref()) {
+                sources.add_file_unless(path, |about| {
+                    *in_memory.entry(about.dev()).or_insert_with(|| is_in_memory(path))
+                        || Version::from(about).changed_ns > taken_ns
+                        || mapped.has(path, about)
+                });
+            }
+        };
+        let hash = || {
+            Contents::read(self.name().as_ref(), |_| Ok(self.open()))
+                .map(|it| (it.digest, it.bytes))
+        };
+        remembered(&("pack", Vec::from_iter(files())), sources, hash)
+    }
+
+    /// Of each of its files that can be read.
+    pub fn digests(&self) -> Vec<(&Path, Digest)> {
+        let paths = self.0.par_iter().filter_map(|it| it.path.as_deref());
+        paths
+            .filter_map(|it| Some((it, originals::digest_of(&File::open(it).ok()?).ok()?)))
+            .collect()
     }
 
     pub fn open(&self) -> impl Read {
@@ -87,6 +125,11 @@ impl Read for Reader<'_> {
             self.part = Box::new(member.open()?);
         }
     }
+}
+
+/// On a tmpfs, a store to a mapped page that has been read moves no time, even if the mapping is new.
+fn is_in_memory(path: &Path) -> bool {
+    rustix::fs::statfs(path).is_ok_and(|it| it.f_type == libc::TMPFS_MAGIC)
 }
 
 pub fn ordinary_file_bytes(path: &Path) -> Result<u64, Error> {

@@ -4,7 +4,7 @@
 
 use crate::{
     Client, Error, Lines,
-    http::{SILENCE, escape, parse, read},
+    http::{Controller, SILENCE, escape, parse, read},
 };
 use std::{
     fmt::Display,
@@ -13,8 +13,8 @@ use std::{
 };
 use tidewater_model::api::{
     ArrivalInfo, ClusterInfo, Decision, Drained, Health, JobFilter, JobInfo, LogPage, LogRecord,
-    LogStream, Move, Moved, NodeInfo, OutputFile, Overview, ShareInfo, Submit, TaskPage,
-    TenantChange, TenantInfo, ThreadInfo, Token, UsageInfo,
+    LogStream, Move, Moved, NodeInfo, OutputFile, Overview, ShareInfo, Submit, Supply, TaskPage,
+    TenantChange, TenantInfo, ThreadInfo, Token, UsageInfo, Wants,
 };
 use ureq::http::Method;
 
@@ -79,6 +79,20 @@ impl Client {
         self.wait_for(job, Duration::MAX)
     }
 
+    /// The files that an attached job waits for. If their serial is `seen`, it first waits a while for another.
+    pub fn wants(&self, job: impl Display, seen: Option<u32>) -> Result<Wants, Error> {
+        let seen = seen.map_or(String::new(), |serial| format!("&seen={serial}"));
+        self.get(&format!("jobs/{}/wants?{}{seen}", escape(job), wait(POLL)))
+    }
+
+    pub fn supply(&self, job: impl Display, supply: &Supply) -> Result<(), Error> {
+        let (route, body) =
+            (format!("jobs/{}/wants", escape(job)), serde_json::json!(supply).to_string());
+        let send =
+            |to: &Controller| read(to.send(Method::POST, &route, body.as_bytes(), SILENCE)?);
+        self.however_long(|| self.retry(send)).map(drop)
+    }
+
     /// Returns once the job has ended, which is when its threads have delivered their files.
     pub fn cancel(&self, job: impl Display) -> Result<JobInfo, Error> {
         let info = self.begin_cancel(job, false)?;
@@ -113,7 +127,7 @@ impl Client {
 
     /// The output after `offset`, waiting up to `at_most` if there is none yet.
     pub fn log(&self, job: impl Display, offset: u64, at_most: Duration) -> Result<LogPage, Error> {
-        Ok(self.log_and_its_end(job, offset, at_most)?.0)
+        Ok(self.log_and_its_end(job, offset, at_most, false)?.0)
     }
 
     /// Earlier releases do not say where the log ends.
@@ -122,8 +136,10 @@ impl Client {
         job: impl Display,
         offset: u64,
         at_most: Duration,
+        tentative: bool,
     ) -> Result<(LogPage, Option<u64>), Error> {
-        let path = format!("jobs/{}/log?offset={offset}&{}", escape(job), wait(at_most));
+        let showing = if tentative { "&tentative=true" } else { "" };
+        let path = format!("jobs/{}/log?offset={offset}{showing}&{}", escape(job), wait(at_most));
         let (end, page) = self.retry(|controller| {
             let response = controller.send(Method::GET, &path, &[], SILENCE)?;
             let end = response.headers().get(LogPage::END_HEADER);
@@ -138,12 +154,23 @@ impl Client {
         &self,
         job: impl Display,
         follow: bool,
+        sink: impl FnMut(&LogRecord) -> io::Result<()>,
+    ) -> Result<bool, Error> {
+        self.read_log_showing(job, follow, false, sink)
+    }
+
+    /// The same. With `tentative`, a rank that has several CPUs is heard at once, and a crash may void what it has said.
+    pub fn read_log_showing(
+        &self,
+        job: impl Display,
+        follow: bool,
+        tentative: bool,
         mut sink: impl FnMut(&LogRecord) -> io::Result<()>,
     ) -> Result<bool, Error> {
         let (mut offset, mut first_end) = (0, None);
         loop {
-            let (page, end) =
-                self.log_and_its_end(&job, offset, if follow { POLL } else { Duration::ZERO })?;
+            let at_most = if follow { POLL } else { Duration::ZERO };
+            let (page, end) = self.log_and_its_end(&job, offset, at_most, tentative)?;
             page.records.iter().try_for_each(&mut sink).map_err(Error::Output)?;
             first_end = first_end.or(end);
             let has_caught_up =
@@ -179,6 +206,23 @@ impl Client {
     /// The same, for those of an array's tasks that have lost no output.
     pub fn files_of_intact_tasks(&self, job: impl Display) -> Result<Vec<OutputFile>, Error> {
         self.get(&format!("jobs/{}/files?all=true&intact_tasks=true", escape(job)))
+    }
+
+    /// All that it has changed. With `intact_tasks`, only for those of an array's tasks that have lost no output.
+    pub fn changes(&self, job: impl Display, intact_tasks: bool) -> Result<Vec<OutputFile>, Error> {
+        let job = escape(job);
+        self.get(&format!("jobs/{job}/files?all=true&changes=true&intact_tasks={intact_tasks}"))
+    }
+
+    /// `None` for a job without a view.
+    pub fn origin(
+        &self,
+        job: impl Display,
+    ) -> Result<Option<tidewater_model::changes::Origin>, Error> {
+        match self.get(&format!("jobs/{}/origin", escape(job))) {
+            Err(Error::Refused { status: 404, .. }) => Ok(None),
+            origin => origin.map(Some),
+        }
     }
 
     pub fn threads(&self, job: impl Display) -> Result<Vec<ThreadInfo>, Error> {

@@ -50,6 +50,14 @@ export function span(seconds) {
   return seconds < 5400 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
 }
 
+// The states that took the most of some threads' time, as in "running 60%, peer 40%".
+export function states(times, most = Infinity) {
+  const total = Object.values(times).reduce((sum, time) => sum + time, 0);
+  const percents = Object.entries(times).map(([state, time]) => [state.replaceAll("_", " "), Math.round((100 * time) / total)]);
+  const largest = percents.filter(([, percent]) => percent > 0).sort((a, b) => b[1] - a[1]);
+  return largest.slice(0, most).map(([state, percent]) => `${state} ${percent}%`).join(", ");
+}
+
 export const cell = (className, ...children) => element("td", className, ...children);
 
 export function showFacts(list, facts) {

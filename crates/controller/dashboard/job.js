@@ -1,6 +1,6 @@
 // The page of one job, array or task.
 
-import { ask, badge, byId, cell, count, element, jobLink, link, place, reference, showFacts, size, span, stateCell } from "./common.js";
+import { ask, badge, byId, cell, count, element, jobLink, link, place, reference, showFacts, size, span, stateCell, states } from "./common.js";
 import { followLog } from "./log.js";
 
 const page = byId("job");
@@ -17,9 +17,12 @@ function facts(job) {
     "exit status": job.exit_status,
     ...Object.fromEntries(tasks),
     ...now,
+    "CPUs for each rank": job.cpus > 1 ? count(job.cpus) : null,
     "ran for": time(job.running_s),
     "time limit": job.time_limit_s && time(job.time_limit_s),
     "CPU time": time(job.cpu_seconds),
+    "threads' time": states(job.thread_time.total_s) || null,
+    "in the last minute": states(job.thread_time.recent_threads) || null,
     "peak memory": size(job.peak_memory_bytes),
     moves: count(job.moves),
     submitted: date(job.submitted_at),

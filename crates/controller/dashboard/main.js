@@ -18,10 +18,9 @@ const sum = (items, part) => items.reduce((total, item) => total + part(item), 0
 
 function showTotals() {
   const up = view.nodes.filter((node) => node.state !== "down");
-  const used = sum(Object.values(samples.at(-1)?.tenants ?? {}), (share) => share.used_cpus);
   const totals = {
     "nodes up": `${count(up.length)} of ${count(view.nodes.length)}`,
-    "CPUs in use": `${cpus(used)} of ${cpus(sum(up, (node) => node.cpus))}`,
+    "CPUs in use": `${cpus(view.used_cpus)} of ${cpus(sum(up, (node) => node.cpus))}`,
     memory: `${size(sum(up, (node) => node.memory_bytes))} of ${size(sum(up, (node) => node.memory_capacity_bytes))}`,
     threads: count(sum(up, (node) => node.threads)),
     queued: count(sum(view.jobs, queued)),
@@ -63,7 +62,7 @@ function show() {
   if (main.hidden) return;
   showLegend(tenants);
   showMachines(view, chosen);
-  showShares(samples, chosen ? [chosen] : tenants);
+  showShares(samples, chosen ? [chosen] : tenants, view.recent_threads);
   showJobs(theirs(view.jobs), view.now_at);
   showQueue(theirs(view.jobs), view.now_at);
   showDecisions(theirs(view.decisions), view.now_at);

@@ -1,6 +1,6 @@
 // A small chart for each tenant, since fifty pairs of lines cannot share one.
 
-import { badge, byId, colour, cpus, element, span } from "./common.js";
+import { badge, byId, colour, cpus, element, span, states } from "./common.js";
 
 const IDLE = { used_cpus: 0, entitled_cpus: 0 };
 
@@ -10,7 +10,7 @@ function shape(tag, attributes) {
   return made;
 }
 
-function chart(samples, tenant) {
+function chart(samples, tenant, recent) {
   const shares = samples.map((sample) => (Object.hasOwn(sample.tenants, tenant) ? sample.tenants[tenant] : IDLE));
   const peak = Math.max(0.01, ...shares.flatMap((share) => [share.used_cpus, share.entitled_cpus]));
   const [first, last] = [samples[0].sampled_at, samples.at(-1).sampled_at];
@@ -25,11 +25,12 @@ function chart(samples, tenant) {
   const now = shares.at(-1);
   const caption = element("figcaption", "", badge(tenant), `${cpus(now.used_cpus)} of ${cpus(now.entitled_cpus)}`);
   const scale = element("div", "faint", `last ${span(last - first)}, peak ${cpus(peak)}`);
-  return element("figure", "", caption, picture, scale);
+  const doing = element("div", "faint", states(Object.hasOwn(recent, tenant) ? recent[tenant] : {}, 3));
+  return element("figure", "", caption, picture, scale, doing);
 }
 
-export function showShares(samples, tenants) {
-  const charts = samples.length > 1 ? tenants.map((tenant) => chart(samples, tenant)) : [];
+export function showShares(samples, tenants, recent) {
+  const charts = samples.length > 1 ? tenants.map((tenant) => chart(samples, tenant, recent)) : [];
   byId("shares").classList.toggle("few", tenants.length <= 3);
   byId("shares").replaceChildren(...(charts.length ? charts : [element("p", "faint", "Nothing has run lately.")]));
 }

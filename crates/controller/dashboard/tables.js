@@ -20,7 +20,8 @@ function progress(job) {
 const nameCells = (job) => [cell("", jobLink(job)), cell("", badge(job.tenant)), cell("words", job.name.slice(0, 60))];
 
 function jobRow(job) {
-  const figures = [count(job.threads), count(job.nodes), size(job.memory_bytes)].map((text) => cell("n", text));
+  const width = job.cpus > 1 ? ` × ${count(job.cpus)} CPUs` : "";
+  const figures = [count(job.threads) + width, count(job.nodes), size(job.memory_bytes)].map((text) => cell("n", text));
   return element("tr", "", ...nameCells(job), stateCell(job), ...figures, cell("n", ...progress(job)), cell("n", count(job.moves)));
 }
 

@@ -53,6 +53,8 @@ pub struct Args {
     /// For tests, which cannot wait for two weeks of uptime
     #[arg(long, hide = true, value_parser = parse_duration)]
     pub keep_ended_jobs: Option<Duration>,
+    // This spares a local cluster the list of stores. It is off because the administrator's token
+    // could then reach all that the nodes' user can. Only `dev` turns it on. No journal entry covers it.
     /// For `dev`, whose administrator is the user that the nodes run as, and so may name any store
     #[arg(long, hide = true)]
     pub local_cluster: bool,

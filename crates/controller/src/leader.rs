@@ -27,6 +27,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
 const TICK: Duration = Duration::from_millis(20);
+const SLOW_DECISION: Duration = Duration::from_millis(50);
 const SWEEP_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Leader {
@@ -37,10 +38,12 @@ pub struct Leader {
     pub outputs: Outputs,
     pub read_backs: crate::read_backs::Passes,
     pub sources: Mutex<Sources>,
+    pub partial_uploads: Mutex<crate::partial_uploads::PartialUploads>,
     pub effort: Mutex<Effort>,
     /// Rung when this disk has no room for an upload, and a majority of the controllers' disks have.
     pub lacks_room: Notify,
     pub has_store_work: Notify,
+    pub has_file_work: Notify,
     pub stores: crate::stores::Shared,
     /// Emptied when it is over, since the term lasts for as long as anyone holds it.
     term: Mutex<Option<Term>>,
@@ -60,9 +63,16 @@ pub struct Held<T> {
     batch: u64,
 }
 
+impl<T> Held<T> {
+    /// For the leader's own use. Nothing that follows from it may be shown before a later decision is released.
+    pub fn peek(self) -> T {
+        self.value
+    }
+}
+
 impl Leader {
     pub fn new(term: Term, state: State, endpoint: Endpoint, store: Arc<Store>) -> Self {
-        let (lineage, leases) = (state.lineage.clone(), state.leases.clone());
+        let (lineage, leases) = (state.lineage.clone(), state.lease_table());
         let (state, saved) = (Mutex::new(state), watch::Sender::new(Some(0)));
         let (outputs, sources, effort, lacks_room, unsaved, plan_due, planning) =
             Default::default();
@@ -76,7 +86,9 @@ impl Leader {
             effort,
             lacks_room,
             has_store_work: Notify::new(),
+            has_file_work: Notify::new(),
             stores: Default::default(),
+            partial_uploads: Default::default(),
             read_backs: Default::default(),
             term: Mutex::new(Some(term)),
             state,
@@ -109,6 +121,7 @@ impl Leader {
 
     /// The first half of [`Leader::decide`], for a caller whose decisions must be made in order.
     pub fn hold<T>(&self, decision: impl FnOnce(&mut State) -> T) -> Held<T> {
+        let asker = std::any::type_name_of_val(&decision);
         let mut state = self.state.lock();
         let began = clock::now();
         state.set_time(began);
@@ -121,11 +134,18 @@ impl Leader {
         if state.is_plan_due() {
             self.plan_due.notify_one();
         }
+        if state.has_file_work() {
+            self.has_file_work.notify_one();
+        }
         if state.has_store_work() {
             self.has_store_work.notify_one();
         }
-        self.note_decision(clock::now() - began);
+        let took = clock::now() - began;
+        self.note_decision(took);
         drop(state);
+        if took > SLOW_DECISION {
+            tracing::info!(by = asker, "a decision took {took:.0?}, and others waited for it");
+        }
         for (steward, pokes) in pokes {
             match steward {
                 Some(steward) => self.endpoint.send(&steward, &cell::Notice::Pokes(pokes)),
@@ -223,6 +243,7 @@ impl Leader {
         chores.spawn_on(self.clone().watch_for_losses(), deciders);
         chores.spawn_on(crate::volumes::tend(self.clone()), deciders);
         chores.spawn_on(crate::repairs::keep_repairing(self.clone()), deciders);
+        chores.spawn_on(crate::file_work::keep_working(self.clone()), deciders);
         chores.spawn_on(crate::stores::keep_working(self.clone()), deciders);
         for controller in self.store.others().map(Some).chain([None]) {
             chores.spawn_on(self.clone().sweep(controller.map(String::from)), deciders);
@@ -306,10 +327,13 @@ impl Leader {
     async fn sweep(self: Arc<Self>, controller: Option<String>) {
         loop {
             self.delete_removed_output(&controller).await;
-            if let Ok(items) = self.decide(|state| state.stored_items()).await {
-                self.store.sweep(controller.as_deref(), items).await;
+            if let Ok((items, freed)) =
+                self.decide(|state| (state.stored_items(), state.freed_uploads())).await
+            {
+                self.store.sweep(controller.as_deref(), items, freed).await;
             }
             if controller.is_none() {
+                tokio::task::block_in_place(|| self.partial_uploads.lock().expire(clock::now()));
                 self.outputs.retain(|job| self.state.lock().may_write(job));
             }
             sleep(SWEEP_EVERY).await;

@@ -15,12 +15,15 @@ mod args;
 mod clock;
 mod controller;
 mod error;
+mod file_work;
 mod health;
 mod identity;
 mod leader;
 mod lease_table;
 mod member_list;
+mod membership;
 mod output;
+mod partial_uploads;
 mod peers;
 mod pool;
 mod port;
@@ -31,10 +34,12 @@ mod repairs;
 mod sources;
 mod state;
 mod steward;
+mod storage;
 mod store;
 mod stores;
 #[cfg(test)]
 mod tests;
+mod thread_time;
 mod volumes;
 
 pub use args::Args;
@@ -86,6 +91,7 @@ async fn run(args: Args, on_start: impl FnOnce(&Arc<Controller>)) -> anyhow::Res
         args.credentials.display()
     );
     let admin_token = args.admin_token()?;
+    tidewater_storage::DiskBlock::require_pages(&args.dir)?;
     let _lock = args.lock_dir()?;
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
@@ -109,6 +115,8 @@ async fn run(args: Args, on_start: impl FnOnce(&Arc<Controller>)) -> anyhow::Res
         cell_nodes: args.cell_nodes,
         keep_ended_jobs: args.keep_ended_jobs,
         forget_after: args.forget_after,
+        clock: Arc::new(clock::SystemClock),
+        audits: true,
     };
     let controller = Arc::new(Controller::new(
         settings,
@@ -126,10 +134,12 @@ async fn run(args: Args, on_start: impl FnOnce(&Arc<Controller>)) -> anyhow::Res
     tokio::spawn(port::serve(controller.clone(), incoming, deciders.handle().clone()));
     let _api = api::start(controller.clone(), https, credentials.https_server_config())?;
     tokio::select! {
-        outcome = controller.take_turns(deciders.handle()) => outcome,
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
+        outcome = controller.take_turns(deciders.handle()) => return outcome,
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
     }
+    // Returning would shut the pools down under their tasks, and one that then polls a timer panics.
+    std::process::exit(0)
 }
 
 /// Refuses flags that would have the controller overlook the catalog that its folder belongs to.

@@ -5,7 +5,7 @@ mod stores;
 mod submission;
 
 pub use accounts::{Account, TaskEnd, Usage};
-pub use stores::{JobStores, Publication, RemovedArray};
+pub use stores::{JobStores, Publication, PublishingNotice, RemovedArray};
 pub use submission::{Submission, Terms};
 
 use crate::state::TokenHash;
@@ -20,7 +20,7 @@ use tidewater_protocol::directory::{Outcome, Undelivered};
 
 /// The version of the catalog, and of the output that it lists. A release that extends either raises
 /// it, so that no earlier one leads from it again.
-pub const FORMAT: u32 = 16;
+pub const FORMAT: u32 = 17;
 /// That of the first release.
 pub const OLDEST_FORMAT: u32 = 14;
 
@@ -73,6 +73,8 @@ pub enum Key {
     Publisher(JobId, usize),
     /// `Vec<(TenantId, f64)>`: the part of the cluster that each tenant is used to.
     UsualParts,
+    /// `LateFile`: the one that this job or array has at this address.
+    LateFile(JobId, u64),
 }
 
 /// Ids are never used twice, even after what they named is gone.
@@ -166,6 +168,14 @@ pub struct History {
     /// It did not ask to be queued, and had its quota. It only found no room.
     #[serde(default)]
     pub found_no_room: bool,
+    /// While it gives way, what it held and had asked for together.
+    #[serde(default)]
+    pub needs_in_all: Option<Amount>,
+    #[serde(default)]
+    pub publishing_notices: std::collections::BTreeMap<PublishingNotice, String>,
+    /// What the jobs before it have changed is among its inputs, if that is anything.
+    #[serde(default)]
+    pub has_earlier_files: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -182,6 +192,9 @@ pub struct Upload {
     pub bytes: u64,
     /// For how long leaders have seen nobody use it. No wall clock plays a part.
     pub idle: Duration,
+    /// The job that ended last of those that used it. Removing that job frees it.
+    #[serde(default)]
+    pub last_job: Option<JobId>,
 }
 
 /// The changes that make up one commit. A later write of a key replaces an earlier one.
@@ -238,6 +251,7 @@ fn released_format() {
         .extensible::<u32>("Publisher")
         .extensible::<tidewater_protocol::chunks::Volume>("Volume")
         .extensible::<Vec<(TenantId, f64)>>("UsualParts")
+        .extensible::<tidewater_model::late::LateFile>("LateFile")
         .keys::<Key>("key")
         .assert_reads_released("catalog");
 }

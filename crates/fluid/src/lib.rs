@@ -15,6 +15,7 @@ mod network;
 mod node;
 mod saves;
 mod spawns;
+pub mod thread_time;
 mod work;
 mod world;
 

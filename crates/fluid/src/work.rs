@@ -1,6 +1,6 @@
 //! How threads use the CPU that their workers are given, for one tick.
 //!
-//! Invariant: a worker uses no more than its rate, a thread no more than one CPU, and a node's
+//! Invariant: a worker uses no more than its rate, a thread no more than its `work`, and a node's
 //! workers together no more than the node delivers.
 //!
 //! A job's *pace* is the part of its best speed at which it runs. A thread of a coupled job uses

@@ -18,7 +18,7 @@ use std::{
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A file, a name from `scenarios/`, `random`, `random-farms`, `micro`, `peers`, or one part of those such as `micro-moves`.
+    /// A file, a name from `scenarios/`, `random`, `random-farms`, `random-wide`, `micro`, `peers`, or one part of those such as `micro-moves`.
     /// A `.json` file from `--trace` is not run again, but has its figures worked out anew.
     scenario: String,
     /// Writes the figures here.
@@ -40,9 +40,14 @@ pub struct Args {
     cpus: Cpus,
     // This shows when a share was missed, and by whom. It is off because it is long. Turn it on to
     // trace a miss. Nothing was measured, and no journal entry covers it.
-    /// Also prints each tenant's service and entitlement, second by second.
+    /// Also prints, second by second, the CPU by kind, the moves and their reasons, and each tenant's service and entitlement.
     #[arg(long)]
     explain: bool,
+    // This saves 20 s for each kind of job that has a native run. It is off because the short sample that is left
+    // varies by over 20%. Turn it on when only shares matter. See journal/lost-time.md.
+    /// Leaves out the long native runs before and after, and so `paired_useful_work`.
+    #[arg(long)]
+    unpaired: bool,
     /// Divides the timeline by this, for a quick look. The figures are marked as not comparable.
     #[arg(long, value_name = "FACTOR")]
     shorten: Option<f64>,
@@ -67,7 +72,7 @@ pub fn main(args: Args) -> Result<()> {
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     ensure!(
         !args.cpus.whole_cores || Mix::named(&args.scenario).is_some(),
-        "--whole-cores is for `random` and `random-farms`; in a file, give the nodes `pin = true`"
+        "--whole-cores is for random scenarios; in a file, give the nodes `pin = true`"
     );
     if let Some(parts) = micro::parts_named(&args.scenario) {
         let figures = micro::run(&parts, seed, &args.subject)?;
@@ -126,6 +131,7 @@ pub fn main(args: Args) -> Result<()> {
         None => run::run(&run::Plan {
             name,
             folder: folder.into(),
+            is_paired: !args.unpaired && args.shorten.is_none(),
             scenario,
             seed,
             cluster: args.cluster.clone(),
@@ -144,7 +150,7 @@ pub fn main(args: Args) -> Result<()> {
 /// of standard output either way.
 fn judge(trace: &Trace, args: &Args, is_witnessed: bool) -> Result<()> {
     if args.explain {
-        print!("{}", figures::explain(trace));
+        print!("{}{}", figures::activity(trace), figures::explain(trace));
     }
     let figures = Figures::of(trace);
     let concluded = conclude(trace, &figures, args.json.as_deref(), args.report.as_deref());
@@ -165,6 +171,7 @@ pub(crate) fn conclude(
     html: Option<&Path>,
 ) -> Result<()> {
     print!("\n{figures}");
+    figures::last_lapses(trace).iter().for_each(|lapse| println!("  lapse {lapse}"));
     if trace.is_pinned() {
         println!("  note: only the net figures are judged, as the nodes are pinned");
     } else if !figures.judges_share_error(trace) {

@@ -21,6 +21,7 @@ pub struct Args {
 
 pub fn main(args: Args) -> Result<()> {
     let trace = run::run(&run::Plan {
+        is_paired: false,
         name: "demo".into(),
         folder: places::scenarios(),
         scenario: scenario(host::cores())?,

@@ -41,9 +41,20 @@ pub struct Args {
     fit: Option<Budget>,
     #[command(flatten)]
     cpus: Cpus,
+    // This gains coverage of wide ranks. It is off so that a seed keeps its scenario. Turn it on after a change to
+    // placement. See journal/tentative-output.md.
+    /// Draws jobs with several CPUs too, as `bench random-wide` does.
+    #[arg(long)]
+    wide: bool,
     /// The model's hardware.
     #[arg(long, value_name = "FILE")]
     model: Option<PathBuf>,
+}
+
+impl Args {
+    fn mix(&self) -> Mix {
+        if self.wide { Mix::Wide } else { Mix::Plain }
+    }
 }
 
 /// What is kept of one seed's run.
@@ -69,7 +80,7 @@ pub fn main(args: Args) -> Result<()> {
     let seeds = args.seeds.clone().unwrap_or(first..first + 100);
     args.cpus.check(args.fit)?;
     if args.toml {
-        seeds.for_each(|seed| print!("{}", draw(seed, Mix::Plain, args.cpus, args.fit)));
+        seeds.for_each(|seed| print!("{}", draw(seed, args.mix(), args.cpus, args.fit)));
         return Ok(());
     }
     let file = args.model.clone().unwrap_or(places::scenarios().join("hardware/machines.toml"));
@@ -106,7 +117,7 @@ pub fn main(args: Args) -> Result<()> {
 }
 
 fn play(seed: u64, args: &Args, hardware: &Hardware) -> Result<Played> {
-    let scenario = Scenario::parse(&draw(seed, Mix::Plain, args.cpus, args.fit))
+    let scenario = Scenario::parse(&draw(seed, args.mix(), args.cpus, args.fit))
         .context("the draw is faulty")?;
     let conditions = Conditions { scenario: "random".into(), seed, ..Conditions::default() };
     let trace = model::run(&scenario, hardware.clone(), conditions)?;
@@ -168,7 +179,8 @@ impl std::fmt::Display for Played {
 
 fn summarise(all: &[Result<Played>]) -> Result<()> {
     type Figure = fn(&Figures) -> Option<f64>;
-    let rows: [(&str, Figure); 9] = [
+    let rows: [(&str, Figure); 10] = [
+        ("contended_error", |it| it.net.contended_error),
         ("net_error", |it| it.net.net_error),
         ("fair_error", |it| it.fair_error),
         ("share_error", |it| it.share_error),
@@ -219,7 +231,7 @@ mod tests {
         let args =
             Args { cpus: Cpus { whole_cores: true }, fit: "12,8".parse().ok(), ..Args::default() };
         let has_a_fault =
-            |&seed: &u64| draw(seed, Mix::Plain, args.cpus, args.fit).contains("crash");
+            |&seed: &u64| draw(seed, args.mix(), args.cpus, args.fit).contains("crash");
         let hardware =
             model::hardware(&places::scenarios().join("hardware/machines.toml")).unwrap();
         let played = play((0..).find(has_a_fault).unwrap(), &args, &hardware).unwrap();

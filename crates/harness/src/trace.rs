@@ -7,6 +7,10 @@
 use crate::scenario::{Bystander, Fault, Hindrance, Scenario, Schedule};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use tidewater_model::thread_time::ByState;
+
+/// The tier of a cluster that the harness did not start.
+pub const SEPARATE_MACHINES: &str = "separate machines";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Trace {
@@ -40,9 +44,16 @@ pub struct Trace {
     pub restored_in_notices: u64,
     pub samples: Vec<Sample>,
     pub views: Vec<View>,
+    #[serde(default)]
+    pub thread_times: Vec<ThreadTimes>,
+    /// For each kind of job, what its work cost in long native runs before and after, over its cost in the first.
+    #[serde(default)]
+    pub native_costs: Option<BTreeMap<String, [f64; 2]>>,
     /// Where every thread was just before the spike.
     pub before: Vec<PlacedThread>,
     pub moves: Vec<Move>,
+    #[serde(default)]
+    pub orders: Vec<Order>,
     pub trips: Vec<Trip>,
     /// How long the cluster took to start, if the harness started it.
     pub up_s: Option<f64>,
@@ -55,8 +66,8 @@ pub struct Trace {
     pub leases_lost: usize,
 }
 
-/// What a cluster's own processes had used at one moment.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// What a cluster's own processes had used at one moment. If none could be seen, it has only the leader's `effort`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Cost {
     pub at: f64,
     pub nodes_cpu_s: f64,
@@ -170,6 +181,9 @@ pub struct Demand {
     /// How many threads ask for them, if each runs free and can use a whole CPU.
     #[serde(default)]
     pub free_threads: usize,
+    /// How many CPUs each of its threads can use beyond the first.
+    #[serde(default)]
+    pub extra_cpus: usize,
     /// What it was measured to want instead, if its threads wait for one another.
     pub coupled_cpus: Option<f64>,
 }
@@ -250,6 +264,13 @@ pub struct Memory {
     pub files_bytes: Option<u64>,
 }
 
+/// For each tenant, its threads' time so far in each state, by the cluster's own account.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ThreadTimes {
+    pub at: f64,
+    pub total_s: Vec<ByState>,
+}
+
 /// What the cluster said at one moment.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct View {
@@ -307,6 +328,17 @@ pub struct Move {
     pub pause_ms: f64,
 }
 
+/// The planner's order to move some threads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Order {
+    pub at: f64,
+    pub tenant: usize,
+    pub from: usize,
+    pub to: usize,
+    pub threads: u64,
+    pub reason: String,
+}
+
 /// One round trip of a bystander, timed from when it was due to be sent.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Trip {
@@ -318,6 +350,15 @@ pub struct Trip {
 }
 
 impl Trace {
+    /// As many of these CPUs as a tenant could use within its quota of threads.
+    pub fn within_quota(&self, tenant: usize, cpus: f64) -> f64 {
+        let quota = self.tenants[tenant].max_threads.filter(|&it| (it as f64) < cpus);
+        let Some(quota) = quota else { return cpus };
+        let extra_cpus =
+            self.demands.iter().filter(|it| it.tenant == tenant).map(|it| it.extra_cpus);
+        cpus.min(quota as f64 * (1 + extra_cpus.max().unwrap_or(0)) as f64)
+    }
+
     /// With nothing yet but the scenario's rules for judging it.
     pub fn of(scenario: &Scenario) -> Self {
         Self {
@@ -333,6 +374,11 @@ impl Trace {
         self.coupled.is_empty()
             && self.hindered.is_empty()
             && self.nodes.iter().all(|node| node.shortfall == 0.0)
+    }
+
+    /// Whether the nodes were seen only through their own reports.
+    pub fn is_on_separate_machines(&self) -> bool {
+        self.conditions.tier == SEPARATE_MACHINES
     }
 
     pub fn is_pinned(&self) -> bool {
@@ -373,6 +419,22 @@ impl Trace {
     /// The newest sample at `at`, or else the first.
     pub fn sample_at(&self, at: f64) -> &Sample {
         &self.samples[self.samples.partition_point(|sample| sample.at <= at).saturating_sub(1)]
+    }
+
+    /// What a tenant's threads did in a span. Between two samples, they are taken to have done it evenly.
+    pub fn thread_s(&self, tenant: usize, span: Span) -> ByState {
+        let first = self.thread_times.partition_point(|it| it.at <= span.from).saturating_sub(1);
+        let pairs = self.thread_times[first..].windows(2).take_while(|it| it[0].at < span.until);
+        let mut times = ByState::new();
+        for pair in pairs.filter(|pair| pair[1].at > pair[0].at) {
+            let between = Span { from: pair[0].at, until: pair[1].at };
+            for (state, total_s) in &pair[1].total_s[tenant] {
+                let grown_s = total_s - pair[0].total_s[tenant].get(state).unwrap_or(&0.0);
+                *times.entry(*state).or_default() +=
+                    grown_s * between.overlap_s(span) / between.seconds();
+            }
+        }
+        times
     }
 
     pub fn views_during(&self, span: Span) -> &[View] {

@@ -7,7 +7,7 @@
 //! ```
 //! # use tidewater_model::Behaviour;
 //! # let behaviour = Behaviour::CURRENT;
-//! if behaviour >= Behaviour::V3 { /* the new answer */ }
+//! if behaviour >= Behaviour::V4 { /* the new answer */ }
 //! ```
 //!
 //! All the changes of one release share a level. What no replay repeats needs none.
@@ -18,15 +18,17 @@ use serde::{Deserialize, Serialize};
 /// of its threads' logs, since it decides which entries they have and what those mean.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Behaviour {
-    /// Release 7a560f1, which recorded no level.
+    /// Release 0.1.0, which recorded no level.
     #[default]
     V1,
-    /// Release 8d25f939.
+    /// Release 0.2.0.
     V2,
+    /// Release 0.3.0.
     V3,
+    V4,
 }
 
 impl Behaviour {
     /// What new jobs are admitted under.
-    pub const CURRENT: Self = Self::V3;
+    pub const CURRENT: Self = Self::V4;
 }

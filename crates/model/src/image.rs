@@ -12,6 +12,7 @@
 //!
 //! A [pack](crate::pack) holds only one of these kinds, and its name begins in the same way.
 
+use crate::workspace::{SOFTWARE_VIEW, VIEW};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::{fs::Metadata, os::unix::fs::MetadataExt};
@@ -69,7 +70,7 @@ pub struct Attributes {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct InputAttributes {
     pub by_name: BTreeMap<String, Attributes>,
-    /// Release 8d25f939's second names, which are listed as first ones are.
+    /// Release 0.2.0's second names, which are listed as first ones are.
     #[serde(default)]
     pub aliases: BTreeMap<String, String>,
     /// Names that open an input but that no walk finds, each with the input's first.
@@ -80,10 +81,18 @@ pub struct InputAttributes {
     pub links: BTreeMap<String, String>,
 }
 
+impl Attributes {
+    /// When it was modified, in nanoseconds since 1970.
+    pub fn time_ns(&self) -> i64 {
+        self.modified_s.saturating_mul(1_000_000_000).saturating_add(self.modified_ns.into())
+    }
+}
+
 impl From<&Metadata> for Attributes {
     fn from(about: &Metadata) -> Self {
         let (modified_s, modified_ns) = (about.mtime(), about.mtime_nsec() as u32);
-        Self { mode: about.mode() & 0o777, modified_s, modified_ns }
+        let bits = if about.is_dir() { 0o1777 } else { 0o777 };
+        Self { mode: about.mode() & bits, modified_s, modified_ns }
     }
 }
 
@@ -97,7 +106,9 @@ impl Manifest {
 
 /// Whether an input of this name belongs to the image.
 pub fn includes(input_name: &str) -> bool {
-    [MANIFEST, FIXED].contains(&input_name) || is_code(input_name) || input_name.starts_with(DATA)
+    [MANIFEST, FIXED, VIEW, SOFTWARE_VIEW].contains(&input_name)
+        || is_code(input_name)
+        || input_name.starts_with(DATA)
 }
 
 pub fn is_code(input_name: &str) -> bool {

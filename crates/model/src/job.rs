@@ -38,6 +38,8 @@ pub struct JobSpec {
     /// Its files go to a store, which takes no links.
     #[serde(default)]
     pub publishes: bool,
+    /// How many cores of one node each rank may use at once.
+    pub cpus: u32,
 }
 
 /// What rolls back when one of a job's threads is lost.
@@ -89,9 +91,15 @@ pub struct Job {
 }
 
 impl Job {
-    /// What a thread takes before it has used its reserve, and after it has exited.
+    /// What a thread takes before it has used its reserve.
     pub fn bare_bytes(&self) -> u64 {
         self.birth_bytes.saturating_sub(self.reserved_bytes)
+    }
+
+    /// What a thread takes once it has exited, apart from its mail. Its pages are freed by then, however
+    /// large its program's statics were, so at most its record and a kernel process are left.
+    pub fn exited_bytes(&self) -> u64 {
+        self.bare_bytes().min(9 << 20)
     }
 
     /// How users name it.
@@ -110,6 +118,11 @@ pub struct Exit {
 }
 
 impl JobSpec {
+    /// Whether its rank's OS threads run in parallel. Such a rank is its job's only thread, and is never replayed.
+    pub fn is_wide(&self) -> bool {
+        self.cpus > 1
+    }
+
     /// The value of [`STDIN_VARIABLE`].
     pub fn stdin_name(&self) -> Option<&str> {
         self.env.iter().find(|(name, _)| name == STDIN_VARIABLE).map(|(_, file)| file.as_str())
@@ -123,6 +136,11 @@ impl JobSpec {
     /// Whether it may execute programs that are linked at fixed addresses. Each thread then has a process to itself.
     pub fn has_fixed_programs(&self) -> bool {
         self.inputs.iter().any(|input| input.name == crate::image::FIXED)
+    }
+
+    /// Whether it sees its user's files at their own paths, and not a folder of inputs.
+    pub fn has_view(&self) -> bool {
+        self.inputs.iter().any(|input| input.name == crate::workspace::VIEW)
     }
 
     /// About how much the arguments, the environment and the list of inputs take in a leader's memory,

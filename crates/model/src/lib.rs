@@ -1,12 +1,16 @@
 //! The words that every part of Tidewater shares: ids, amounts, page sets and specs.
 
 pub mod api;
+pub mod changes;
 pub mod image;
+pub mod late;
 pub mod objects;
 pub mod output_names;
 pub mod pack;
 pub mod stored;
+pub mod thread_time;
 pub mod units;
+pub mod workspace;
 
 mod amount;
 mod array;
@@ -29,7 +33,7 @@ pub use job::{
 };
 pub use memory::{
     EXTENT_SPACE, Extent, FIXED_EXTENT, HUGE_PAGE_BYTES, INLINE_SPACE, INPUT_SPACE,
-    LARGE_MEMORY_BYTES, MIN_EXTENT_BYTES, PAGE_BYTES,
+    LARGE_MEMORY_BYTES, LATE_SPACE, MIN_EXTENT_BYTES, PAGE_BYTES,
 };
 pub use node::{Cpu, CpuNeed, LinkMemoryName, Member, NodeSpec};
 pub use page_set::PageSet;

@@ -1,8 +1,8 @@
 //! The address space that each job has to itself, the same in all its workers.
 //!
 //! ```text
-//! 0               1 TiB          4 TiB                              84 TiB         128 TiB
-//! │ fixed, gate … │ input files  │ extents, each owned by one thread │ the worker's own │
+//! 0               1 TiB          4 TiB                              84 TiB       85 TiB         128 TiB
+//! │ fixed, gate … │ input files  │ extents, each owned by one thread │ late files │ the worker's own │
 //! ```
 
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,8 @@ pub const FIXED_EXTENT: Extent = Extent { base: 1 << 20, len: (16 << 30) - (1 <<
 pub const INLINE_SPACE: Range<u64> = 1 << 38..1 << 40;
 pub const INPUT_SPACE: Range<u64> = 1 << 40..4 << 40;
 pub const EXTENT_SPACE: Range<u64> = 4 << 40..84 << 40;
+/// For [late files](crate::late). The kernel loads no position-independent executable below its end.
+pub const LATE_SPACE: Range<u64> = 84 << 40..85 << 40;
 
 /// The smallest size class. Every class is a power of two.
 pub const MIN_EXTENT_BYTES: u64 = 64 << 20;

@@ -90,23 +90,60 @@ pub struct Access {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Writer {
     pub tag: String,
-    pub task: Option<u32>,
     pub folder: Url,
     /// What nodes that have a shared `folder` mounted call its file system. Empty until that is known.
     pub places: Vec<String>,
 }
 
-/// Who made what a store has under some name.
+/// What a store has under some name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Maker {
-    /// The name is free.
-    Nobody,
-    /// The node may not look, so the name could be anyone's.
+pub enum Found {
+    Nothing,
+    /// The node may not look.
     Hidden,
-    /// It has no mark.
-    Unknown { modified_at: i64 },
-    /// A shared folder keeps no tags.
-    Writer { tag: Option<String>, task: Option<u32>, modified_at: i64 },
+    Folder {
+        /// It is a home folder or a repository.
+        is_users: bool,
+    },
+    File {
+        object: Object,
+        /// Its [writer's](Writer::tag). A shared folder keeps none.
+        tag: Option<String>,
+    },
+    Link(String),
+    /// Such as a pipe.
+    Other,
+}
+
+/// What becomes of whatever has a name, when that is given to a new file or removed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Displaced {
+    /// If it is still this, it may go, since there is a copy.
+    pub disposable: Option<Found>,
+    /// Anything else in a shared folder gets this name beside it, with a number if that is taken. Otherwise it stays,
+    /// and nothing is done.
+    pub keep_as: Option<String>,
+}
+
+/// How a change to a name went.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Placed {
+    Done,
+    /// What was there has been [kept](Displaced::keep_as).
+    KeptEarlier,
+    /// Nothing was done, and the upload is still open.
+    NameTaken,
+}
+
+/// What an upload makes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Draft {
+    pub mode: u16,
+    /// Of the folders between the writer's and the file, from the outermost.
+    pub folder_modes: Vec<u16>,
+    pub modified_ns: Option<i64>,
+    /// It is a symbolic link that says this.
+    pub link: Option<String>,
 }
 
 /// Where a new file would go.
@@ -114,8 +151,6 @@ pub enum Maker {
 pub struct Destination {
     /// None of its folders is a link.
     pub url: Url,
-    /// Its file system and its path in that, which all mounts of it share.
-    pub origin: Option<String>,
     /// So many levels above it, a file has the name of one of its folders. At 0, a folder has its own name.
     pub blocked_above: Option<usize>,
 }
@@ -146,7 +181,8 @@ pub enum StoreError {
     Missing(Url),
     #[error(
         "the input {0} has been changed or removed since the job began; run the job again, and \
-         leave its inputs alone until it has ended"
+         leave its inputs alone until it has ended (in a shared folder, a new hard link or mode \
+         cannot be told from a change)"
     )]
     Changed(Url),
     /// Asking again would not help.

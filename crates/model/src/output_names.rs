@@ -16,6 +16,26 @@ pub const MARK: &str = "user.tidewater.output";
 /// They describe arrays and give no orders, and a Zarr store is useless without them.
 const ZARR_FILES: [&str; 4] = [".zarray", ".zattrs", ".zgroup", ".zmetadata"];
 
+/// A shell, git, an editor or a debugger obeys a dot file whose name starts or ends so, merely for being in its folder.
+const STARTS: [&str; 14] = [
+    ".bash",
+    ".config",
+    ".direnv",
+    ".env",
+    ".git",
+    ".hg",
+    ".husky",
+    ".login",
+    ".logout",
+    ".nvim",
+    ".pre-commit",
+    ".ssh",
+    ".vscode",
+    ".z",
+];
+const ENDS: [&str; 4] = ["rc", "profile", "init", "environ"];
+const HARMLESS: [&str; 2] = [".gitignore", ".gitkeep"];
+
 /// The paths that have been given out, relative to the output folder.
 #[derive(Default)]
 pub struct OutputNames {
@@ -70,18 +90,6 @@ impl OutputNames {
         Some(chosen)
     }
 
-    /// Notes a file that had to go elsewhere than was chosen.
-    pub fn take(&mut self, path: &Path) {
-        self.files.insert(self.key(path.to_string_lossy().into()));
-    }
-
-    /// Which part of a new file's path would have to change.
-    pub fn first_taken_part(&self, path: &str) -> Option<usize> {
-        let path = self.key(path.into());
-        let mut ends = path.match_indices('/').map(|(at, _)| at).chain([path.len()]);
-        ends.position(|end| self.is_taken(&path[..end], end == path.len()))
-    }
-
     /// It is the same for paths that name one file.
     pub fn key(&self, path: String) -> String {
         if self.ignores_case { path.to_lowercase() } else { path }
@@ -95,6 +103,19 @@ impl OutputNames {
         let inside = format!("{path}/");
         self.files.range(inside.clone()..).next().is_some_and(|file| file.starts_with(&inside))
     }
+}
+
+/// Whether a name may be changed even if no other wants it. Such names choose last, so that they take none of the job's own.
+pub fn may_be_changed(name: &str) -> bool {
+    OutputNames::default().choose(name, "", |_| true).is_none_or(|it| it.join("/") != name)
+}
+
+pub fn gives_orders(name: &str) -> bool {
+    let name = &*name.to_ascii_lowercase();
+    let is_like_one =
+        STARTS.iter().any(|it| name.starts_with(it)) || ENDS.iter().any(|it| name.ends_with(it));
+    // Hadoop keeps a checksum beside each file.
+    name.starts_with('.') && is_like_one && !HARMLESS.contains(&name) && !name.ends_with(".crc")
 }
 
 fn could_give_orders(
@@ -122,6 +143,26 @@ pub fn author(task: Option<u32>, thread: u64) -> String {
         (Some(task), 0) => format!("task-{task}"),
         (Some(task), thread) => format!("task-{task}.thread-{thread}"),
     }
+}
+
+/// Whether a file of this name is one that publishing has replaced, and keeps out of sight.
+pub fn is_hidden_earlier(name: &str) -> bool {
+    name.starts_with(".tidewater-") && name.contains(".before-")
+}
+
+/// What the file that had this name is called, once `job` has published another. `*` does not match it if it `is_hidden`.
+pub fn earlier_name(name: &str, job: crate::JobId, is_hidden: bool) -> String {
+    let prefix = if is_hidden { ".tidewater-" } else { "" };
+    // There must be room for a number too.
+    let suffix = format!(".before-{job}");
+    let mut padded = with_suffix(&format!("{prefix}{name}"), &format!("{suffix}.000"));
+    padded.truncate(padded.len() - ".000".len());
+    padded
+}
+
+/// The names to try in turn for an [earlier file](earlier_name).
+pub fn numbered(name: &str) -> impl Iterator<Item = String> {
+    std::iter::once(name.into()).chain((2..1000).map(move |nth| format!("{name}.{nth}")))
 }
 
 /// If the result would be too long, a hash stands for the end of `name`.

@@ -60,6 +60,17 @@ impl PageSet {
         self.0.splice(from..to, left.0);
     }
 
+    /// Like [`PageSet::union`] with one range, in place.
+    pub fn insert(&mut self, range: Range<u64>) {
+        let from = self.0.partition_point(|run| run.end.saturating_add(PAGE_BYTES) <= range.start);
+        let to = self
+            .0
+            .partition_point(|run| run.start < range.end.saturating_add(PAGE_BYTES))
+            .max(from);
+        let joined = Self::from_iter(self.0[from..to].iter().cloned().chain([range]));
+        self.0.splice(from..to, joined.0);
+    }
+
     /// The part that whole huge pages could map.
     pub fn whole_spans(&self) -> Self {
         let runs = self.0.iter().filter(|run| run.end - run.start >= HUGE_PAGE_BYTES);
@@ -130,6 +141,9 @@ mod tests {
             prop_assert_eq!(set(a).union(&set(b)), set(a | b));
             prop_assert_eq!(set(a).intersection(&set(b)), set(a & b));
             prop_assert_eq!(set(a).difference(&set(b)), set(a & !b));
+            let mut inserted = set(a);
+            set(b).runs().iter().for_each(|run| inserted.insert(run.clone()));
+            prop_assert_eq!(inserted, set(a | b));
             let mut removed = set(a);
             removed.remove(&set(b & b << 1 & b >> 9));
             prop_assert_eq!(removed, set(a & !(b & b << 1 & b >> 9)));

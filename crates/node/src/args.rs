@@ -68,12 +68,21 @@ pub struct Args {
     /// Make threads that need memory wait for the link, to see what parking on the disk buys
     #[arg(long, env = "TIDEWATER_NO_PARKING")]
     pub no_parking: bool,
-    // With this, up to 5% more of the CPU is used, and a job in lockstep beside a borrower had a
-    // `net_error` of 0.02 against 0.15. It is off because on three random loads the worst-served
-    // tenant was 2 to 5 points further from its share than with pacing. Turn it on where long jobs
-    // matter more than short ones. See journal/kernel-shares.md.
-    /// Have the kernel keep tenants' shares of the CPUs, if this node offers all its cores and may make cgroups
-    #[arg(long, env = "TIDEWATER_CGROUPS")]
+    // With this, a node that has no privilege keeps shares as well as one that has. It is off because
+    // such a node can never take its runners out of the kernel's idle class, so any other program on
+    // its cores starves them. Turn it on where the node has a machine or a cgroup to itself.
+    // See journal/arbiter-by-default.md.
+    /// Hand out whole cores even without an RLIMIT_NICE of 20. Other programs then always go ahead of threads
+    #[arg(long, env = "TIDEWATER_ARBITER")]
+    pub arbiter: bool,
+    // Pacing spends 1 to 3 points less of the CPU on the node itself beside ranks in lockstep. It is
+    // off because it leaves up to 15% idle there, and misses those ranks' shares by 7 to 19%. Turn it
+    // on only to measure the arbiter. See journal/arbiter-by-default.md.
+    /// Always pace workers, to see what handing out whole cores buys
+    #[arg(long, env = "TIDEWATER_NO_ARBITER", conflicts_with = "arbiter")]
+    pub no_arbiter: bool,
+    /// Has no effect. Units that were written for 0.3.0 may have it
+    #[arg(long, hide = true)]
     pub cgroups: bool,
     // Forcing a method gains little. At best `post` paused a swept heap for 19 ms against 29, and
     // `stop` and `post` send each byte once, where `auto` sent up to 22% more. None is forced by

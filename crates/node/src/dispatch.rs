@@ -98,7 +98,7 @@ fn on_notice(node: &Arc<Node>, sender: Arc<str>, notice: Notice) {
         }
         Notice::Misdirected { key, wrong, better } => {
             post_from(node, wrong, sender, move |session| {
-                session.locations.correct(key, wrong, better)
+                session.on_misdirected(key, wrong, better)
             })
         }
         Notice::Holding { holder, sound, corrupt } => {

@@ -39,7 +39,7 @@ mod transfers;
 mod volumes;
 
 pub use args::Args;
-pub use cpu::cgroup::{probe_cgroups, running_nodes};
+pub use cpu::sharing::{Sharing, running_nodes};
 pub use transfers::streams;
 
 use anyhow::Context;
@@ -88,7 +88,7 @@ struct Node {
     writers: access::Writers,
     disk: Arc<disk_watch::DiskWatch>,
     /// As of the last [probe](disk_probe).
-    is_disk_crowded: std::sync::atomic::AtomicBool,
+    disk_space: parking_lot::Mutex<Option<tidewater_protocol::wire::control::DiskSpace>>,
     is_disk_failing: std::sync::atomic::AtomicBool,
     library: blobs::Library,
     caches: stores::Caches,
@@ -163,7 +163,8 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     }
     let spec = args.spec(name, endpoint.local_addr(), features.cpu, chains.disk_id());
     let disk = Arc::<disk_watch::DiskWatch>::default();
-    let tenants = Arc::new(cpu::tenants::Tenants::new(spec.cpus, args.cgroups));
+    let arbiter = cpu::sharing::start_arbiter(spec.cpus, &args);
+    let tenants = Arc::new(cpu::tenants::Tenants::new(arbiter));
     let node = Arc::new(Node {
         inflows: Default::default(),
         pool: pool::Pool::new(spec.cpus, tenants.clone()),
@@ -194,7 +195,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         caches: Default::default(),
         store_turns: Default::default(),
         disk,
-        is_disk_crowded: Default::default(),
+        disk_space: Default::default(),
         is_disk_failing: Default::default(),
         session: Default::default(),
     });
@@ -210,7 +211,6 @@ async fn serve(args: Args) -> anyhow::Result<()> {
 
     let stop = shutdown::listen(node.clone(), args.drain_timeout)?;
     lease::live(node.clone(), stop).await;
-    node.tenants.remove_cgroups();
     Ok(())
 }
 

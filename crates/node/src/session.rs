@@ -64,6 +64,7 @@ pub struct Session {
     pub quota: quota::State,
     pub restores: restore::State,
     pub saves: saves::State,
+    pub shedding: crate::control::shedding::Shedding,
     pub sync: sync::State,
     pub unfit: crate::hosting::unfit::Unfit,
     pub upkeep: Upkeep,
@@ -112,7 +113,7 @@ impl Session {
         node.unsaved_use.lock().begin_session();
         let session = Self {
             roster: Roster::new(node.single_machine),
-            cpu: cpu::State::new(node.spec.cpus, node.tenants.has_cgroups()),
+            cpu: cpu::State::new(node.spec.cpus, &node.tenants),
             node,
             seat,
             handle: Handle(sender),
@@ -142,6 +143,7 @@ impl Session {
             quota: Default::default(),
             restores: Default::default(),
             saves: Default::default(),
+            shedding: Default::default(),
             sync: Default::default(),
             upkeep: Upkeep::new(Instant::now()),
             warden: Default::default(),
@@ -192,6 +194,7 @@ impl Session {
         loop {
             while let Some(key) = self.stirred.pop_first() {
                 self.advance(key, now);
+                self.recount_state(key);
             }
             self.dispatch_moves();
             self.start_saves();

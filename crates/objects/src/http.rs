@@ -54,8 +54,11 @@ thread_local! {
         .expect("the settings are fixed");
 }
 
-#[derive(Debug)]
-pub struct Connector;
+#[derive(Clone, Debug, Default)]
+pub struct Connector {
+    /// `If-Match` or `If-None-Match`, which `object_store` cannot send for an upload in parts.
+    pub condition: Option<(header::HeaderName, header::HeaderValue)>,
+}
 
 /// A reply other than a success.
 #[derive(Debug)]
@@ -69,13 +72,14 @@ pub struct Rejection {
 
 impl HttpConnector for Connector {
     fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Self))
+        Ok(HttpClient::new(self.clone()))
     }
 }
 
 #[async_trait::async_trait]
 impl HttpService for Connector {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        request.headers_mut().extend(self.condition.clone());
         let sending =
             Duration::from_secs(request.body().content_length() as u64 / SLOW_BYTES_PER_S);
         let reply = tokio::time::timeout(LONGEST_SILENCE + sending, exchange(request)).await;

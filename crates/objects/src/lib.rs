@@ -6,6 +6,7 @@
 //! - A read gives the bytes of the version that was asked for, or fails.
 //! - A file appears under its name whole, or not at all.
 //! - Only an open upload can publish, so an attempt that was delayed cannot replace a later file.
+//! - What has a name is replaced or removed only as [`Displaced`] allows.
 //! - No error holds a credential.
 //!
 //! Each method makes one attempt, which is safe to [repeat](retry). The exception is a part in a shared folder: until
@@ -24,8 +25,8 @@ use s3::S3Object;
 use std::ops::Range;
 use std::time::Duration;
 use tidewater_model::objects::{
-    Access, AllowedStore, Destination, LONGEST_LIST_BYTES, Maker, Mount, Object, StoreError, Url,
-    Writer,
+    Access, AllowedStore, Destination, Displaced, Draft, Found, LONGEST_LIST_BYTES, Mount, Object,
+    Placed, StoreError, Url, Writer,
 };
 
 type Result<T> = std::result::Result<T, StoreError>;
@@ -34,6 +35,8 @@ type Result<T> = std::result::Result<T, StoreError>;
 pub type Payer = std::sync::Arc<dyn Fn(Box<dyn FnOnce() + '_>) + Send + Sync>;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
+/// If pauses doubled, a store that refuses every other request would make most of the waiting be for a few unlucky calls.
+const BACKOFF_GROWTH: f64 = 1.5;
 const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
 
 /// A file or a folder that a job may use.
@@ -157,21 +160,19 @@ impl Location {
         }
     }
 
-    /// Only for a shared folder.
+    /// In S3, what is found in the way stops only a server that keeps objects as files.
     pub async fn resolve(&self) -> Result<Destination> {
-        match &self.0 {
-            Backend::S3(_) => Err(StoreError::Refused("S3 has no links to resolve".into())),
-            Backend::Folder(file) => on_thread(file, SharedFile::resolve).await,
-        }
+        dispatch!(self.resolve())
     }
 
-    pub async fn maker(&self) -> Result<Maker> {
-        dispatch!(self.maker())
+    /// A link is followed only if this URL is a folder's.
+    pub async fn look(&self) -> Result<Found> {
+        dispatch!(self.look())
     }
 
     /// Begins an upload in parts, and returns its id. Any node can carry it on.
-    pub async fn begin(&self, writer: Writer, mode: u16) -> Result<String> {
-        dispatch!(self.begin(writer, mode))
+    pub async fn begin(&self, writer: Writer, draft: Draft) -> Result<String> {
+        dispatch!(self.begin(writer, draft))
     }
 
     /// Stores the `nth` part, which begins at `offset`, and returns its ETag.
@@ -185,26 +186,31 @@ impl Location {
         dispatch!(self.put_part(upload, nth, offset, contents))
     }
 
-    /// Publishes the parts with these ETags. The innermost folders of the file's path get these modes, if they are new.
-    /// Returns false, and closes the upload, if another task has taken the name in a shared folder.
+    /// Publishes the parts with these ETags.
     pub async fn complete(
         &self,
+        writer: Writer,
         upload: String,
         parts: Vec<String>,
-        folder_modes: Vec<u16>,
-        modified_ns: Option<i64>,
-    ) -> Result<bool> {
+        draft: Draft,
+        displaced: Displaced,
+    ) -> Result<Placed> {
         match &self.0 {
-            Backend::S3(object) => object.complete(upload, parts).await.and(Ok(true)),
+            Backend::S3(object) => object.complete(writer, upload, parts, displaced).await,
             Backend::Folder(file) => {
-                on_thread(file, move |it| it.complete(upload, folder_modes, modified_ns)).await
+                on_thread(file, move |it| it.complete(upload, &draft, &displaced)).await
             }
         }
     }
 
+    /// Frees the name, and closes the upload.
+    pub async fn remove(&self, upload: String, displaced: Displaced) -> Result<Placed> {
+        dispatch!(self.remove(upload, displaced))
+    }
+
     pub async fn make_folder(&self, writer: Writer, modes: Vec<u16>) -> Result<()> {
         match &self.0 {
-            Backend::S3(_) => Ok(()),
+            Backend::S3(folder) => folder.make_folder().await,
             Backend::Folder(folder) => {
                 on_thread(folder, move |it| it.make_folder(&writer, &modes)).await
             }
@@ -272,6 +278,6 @@ pub async fn retry<T, Attempt: Future<Output = Result<T>>>(
             outcome => return outcome,
         }
         tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
-        backoff = (2 * backoff).min(LONGEST_BACKOFF);
+        backoff = backoff.mul_f64(BACKOFF_GROWTH).min(LONGEST_BACKOFF);
     }
 }

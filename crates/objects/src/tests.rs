@@ -16,7 +16,7 @@ fn shared(dir: &Path, path: &str) -> Result<Location> {
 
 async fn writer(dir: &Path) -> Writer {
     let folder = format!("file://{}/ours/", dir.display()).parse().unwrap();
-    let writer = Writer { tag: "t".into(), task: None, folder, places: Vec::new() };
+    let writer = Writer { tag: "t".into(), folder, places: Vec::new() };
     shared(dir, "ours/").unwrap().prepare(writer.clone()).await.unwrap();
     writer
 }
@@ -71,9 +71,16 @@ async fn no_link_leads_out_of_the_allowed_folder() {
         let file = shared(dir, path).unwrap();
         assert!(matches!(file.list(9, None).await, Err(StoreError::Refused(_))));
         assert!(matches!(read(&file, object(), 0..1).await, Err(StoreError::Refused(_))));
-        let upload = file.begin(writer(dir).await, 0o644).await.unwrap();
+        let upload = file.begin(writer(dir).await, Draft::default()).await.unwrap();
         assert!(matches!(
-            file.complete(upload, vec![], vec![0o755], None).await,
+            file.complete(
+                writer(dir).await,
+                upload,
+                vec![],
+                Draft::default(),
+                Displaced::default()
+            )
+            .await,
             Err(StoreError::Refused(_))
         ));
     }
@@ -88,17 +95,45 @@ async fn no_link_leads_out_of_the_allowed_folder() {
 async fn a_shared_file_appears_whole_and_is_read_only_while_it_is_unchanged() {
     let dir = tempfile::tempdir().unwrap();
     let [file, folder] = ["ours/a/b", "ours/"].map(|path| shared(dir.path(), path).unwrap());
-    let upload = file.begin(writer(dir.path()).await, 0o644).await.unwrap();
+    let upload = file.begin(writer(dir.path()).await, Draft::default()).await.unwrap();
     file.put_part(upload.clone(), 1, 3, vec!["def".into()]).await.unwrap();
     file.put_part(upload.clone(), 0, 0, vec!["a".into(), "bc".into()]).await.unwrap();
     assert_eq!(folder.list(9, None).await.unwrap(), []);
-    file.complete(upload, Vec::new(), vec![0o755], None).await.unwrap();
+    file.complete(writer(dir.path()).await, upload, vec![], Draft::default(), Displaced::default())
+        .await
+        .unwrap();
 
     let object = folder.list(9, None).await.unwrap().remove(0);
     assert_eq!(read(&file, object.clone(), 2..5).await.unwrap(), b"cde");
     tokio::time::sleep(Duration::from_millis(20)).await;
     fs::write(dir.path().join("ours/a/b"), "ABCDEF").unwrap();
     assert_eq!(read(&file, object.clone(), 2..5).await, Err(StoreError::Changed(object.url)));
+}
+
+#[tokio::test]
+async fn a_file_that_changed_after_it_was_looked_at_is_kept_or_left() {
+    let dir = tempfile::tempdir().unwrap();
+    let (file, writer) = (shared(dir.path(), "ours/a").unwrap(), writer(dir.path()).await);
+    let text = |name| fs::read_to_string(dir.path().join("ours").join(name)).unwrap();
+    fs::write(dir.path().join("ours/a"), "seen").unwrap();
+    let disposable = Some(file.look().await.unwrap());
+    fs::write(dir.path().join("ours/a"), "changed").unwrap();
+    fs::write(dir.path().join("ours/kept"), "another").unwrap();
+    let upload = file.begin(writer.clone(), Draft::default()).await.unwrap();
+    file.put_part(upload.clone(), 0, 0, vec!["new".into()]).await.unwrap();
+    for (keep_as, placed, then) in
+        [(None, Placed::NameTaken, "changed"), (Some("kept".into()), Placed::KeptEarlier, "new")]
+    {
+        let displaced = Displaced { disposable: disposable.clone(), keep_as };
+        let done =
+            file.complete(writer.clone(), upload.clone(), vec![], Draft::default(), displaced);
+        assert_eq!((done.await, &*text("a")), (Ok(placed), then));
+    }
+    assert_eq!([text("kept"), text("kept.2")], ["another", "changed"]);
+
+    let displaced = Displaced { disposable: Some(file.look().await.unwrap()), keep_as: None };
+    assert!(file.remove(upload, displaced).await.is_err(), "its upload is closed");
+    assert_eq!(text("a"), "new");
 }
 
 #[tokio::test]

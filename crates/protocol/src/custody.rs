@@ -252,7 +252,7 @@ mod tests {
             watermark: Default::default(),
             member: None,
             suspension: None,
-            reserved_storage: Default::default(),
+            storage: Default::default(),
             mail_replay: Default::default(),
             extents: Vec::new(),
             extents_version: 0,

@@ -5,6 +5,7 @@
 
 use crate::wire::control::{Order, ThreadLoad};
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use tidewater_model::{NodeId, NodeSpec, ThreadId};
 
 /// A node reports at most this many threads by name for their memory, and half as many for their work.
@@ -52,7 +53,7 @@ pub fn deal(mut candidates: Vec<Candidate>, orders: &[Order]) -> Vec<Vec<ThreadI
             .inspect(|&at| hands[at].1.push((candidate.bytes, candidate.thread)))
             .is_none()
     });
-    let mut candidates = choose(candidates, places.iter().sum::<u64>() as usize, orders);
+    let mut candidates = choose(candidates, places.clone(), orders);
     candidates.sort_by_key(|candidate| (!candidate.is_cramped, Reverse(candidate.bytes)));
 
     let mut warm_counts = Vec::new();
@@ -85,15 +86,29 @@ pub fn deal(mut candidates: Vec<Candidate>, orders: &[Order]) -> Vec<Vec<ThreadI
     hands.into_iter().map(largest_first).collect()
 }
 
-/// Up to `count` of the threads. Those that wait for memory go first, since they make the most room for
-/// the fewest bytes, and then those that have a checkpoint where the orders go.
-fn choose(mut candidates: Vec<Candidate>, count: usize, orders: &[Order]) -> Vec<Candidate> {
-    let is_warm = |it: &Candidate| orders.iter().any(|order| it.warm.contains(&order.to));
-    let rank = |it: &Candidate| (it.is_notable, !it.is_cramped, !is_warm(it));
-    candidates.sort_by_cached_key(rank);
+/// A thread for each of the orders' places. Those that wait for memory go first, since they make the most room for
+/// the fewest bytes. Each order then chooses among those that have a checkpoint where it goes. One that is warm
+/// only for an order that is full would be sent whole, in the place of one that is warm for another.
+fn choose(
+    mut candidates: Vec<Candidate>,
+    mut places: Vec<u64>,
+    orders: &[Order],
+) -> Vec<Candidate> {
+    let count = places.iter().sum::<u64>() as usize;
+    let rank = |it: &Candidate| (it.is_notable, !it.is_cramped);
+    candidates.sort_by_key(rank);
     let mut chosen = Vec::new();
     for alike in candidates.chunk_by(|a, b| rank(a) == rank(b)) {
-        chosen.extend(sample(alike.to_vec(), count - chosen.len()));
+        let mut others = alike.to_vec();
+        for (order, places) in orders.iter().zip(&mut places) {
+            let warm = others.iter().filter(|it| it.warm.contains(&order.to)).cloned().collect();
+            let taken = sample(warm, (*places as usize).min(count - chosen.len()));
+            let ids = BTreeSet::from_iter(taken.iter().map(|it| it.thread));
+            others.retain(|it| !ids.contains(&it.thread));
+            *places -= taken.len() as u64;
+            chosen.extend(taken);
+        }
+        chosen.extend(sample(others, count - chosen.len()));
     }
     chosen
 }
@@ -167,6 +182,12 @@ mod tests {
     #[test]
     fn a_thread_goes_where_its_checkpoint_is() {
         check(&[(9, Some(1)), (8, Some(0)), (2, None)], &[(1, &[]), (1, &[])], &[&[1], &[0]]);
+    }
+
+    #[test]
+    fn an_order_for_few_of_its_warm_threads_makes_no_other_send_a_cold_one() {
+        let threads = [0, 0, 1, 1, 1, 1].map(|warm| (8, Some(warm)));
+        check(&threads, &[(2, &[]), (1, &[])], &[&[1, 0], &[5]]);
     }
 
     #[test]

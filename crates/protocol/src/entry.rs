@@ -6,7 +6,7 @@
 //! Every [`Op`] is idempotent and has no result: the node is shown the entry as it stands
 //! afterwards, and acts on that. An op whose conditions fail changes nothing.
 
-use crate::directory::ReservedStorage;
+use crate::directory::StorageGrant;
 use crate::ending::{FileState, Obstacle};
 use crate::job_recovery::{Member, Point, Report};
 use crate::recovery::Watermark;
@@ -62,7 +62,7 @@ pub struct Entry {
     #[serde(default)]
     pub mail_replay: MailReplay,
     #[serde(default)]
-    pub reserved_storage: ReservedStorage,
+    pub storage: StorageGrant,
 }
 
 impl Entry {

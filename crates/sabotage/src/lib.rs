@@ -79,6 +79,10 @@ named!(
         SkipMailDedup "skip-mail-dedup",
         /// Output that is sent again is stored again.
         SkipOutputDedup "skip-output-dedup",
+        /// What a lost copy of a rank with `--cpus` printed after its checkpoint is committed all the same.
+        KeepVoidOutput "keep-void-output",
+        /// A checkpoint of a rank with `--cpus` misses a page that the rank has written.
+        LoseWrite "lose-write",
         /// A retried submission is taken for a new one.
         SkipSubmissionDedup "skip-submission-dedup",
         /// The planner is told that all tenants weigh the same.

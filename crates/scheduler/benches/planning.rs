@@ -133,6 +133,7 @@ fn job(tenant: u32) -> Job {
     let spec = JobSpec {
         recovery: Default::default(),
         has_remote_inputs: false,
+        cpus: 1,
         publishes: false,
         name: "job".into(),
         program: Digest([0; 32]),

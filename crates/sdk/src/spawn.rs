@@ -69,15 +69,16 @@ pub fn main<T>(real_main: impl FnOnce() -> T) -> T {
 /// The thread shares no memory with its parent, and its statics start afresh, so all that it needs
 /// goes in `argument`. It ends with the job, when the ranks have all exited, if not before.
 ///
-/// Values travel with the names of their fields and variants, so serde's attributes work, within serde's own limits:
-/// an `untagged` or internally tagged enum cannot hold a 128-bit integer, and nor can a flattened field. Skipping a
-/// field that has no name on one side only is an error. So is a value of an `untagged` enum that an earlier variant
-/// fits too. Inside another value serde can hide that, so there an `untagged` enum is an error: give it a tag. The same
-/// goes for tagged variants that are written alike, and for a value that a one-sided `rename` would change. A field with
-/// `skip_deserializing` arrives as its default. In a flattened struct, a `tag` or `untagged` enum, or a struct that reads names
-/// which it does not write, it must be sent as that too. Let each flattened field write at least one entry, unless it is a map, or
-/// `None` for a struct that needs one. serde cannot say what such a field held: where the SDK can tell, it is an error, and elsewhere
-/// it arrives as the first value that fits.
+/// A value arrives as it was sent, or there is an error. Fields and variants travel by name, so serde's attributes work, but for these:
+///
+/// - `flatten` is refused, since serde does not say which field an entry belongs to. Remove it.
+/// - An `untagged` enum is refused inside another value, and by itself if an earlier variant fits too. Give it a tag.
+/// - An `untagged` or internally tagged enum cannot hold a 128-bit integer.
+/// - Tagged variants that are written alike are refused, and so is a value that a one-sided `rename` would change, or a field
+///   with no name that is skipped on one side only.
+/// - A field that `skip_serializing_if` leaves out is refused unless it has its default.
+/// - A field with `skip` or `skip_serializing` arrives as its default, and so does one with `skip_deserializing`. In a `tag` or `untagged` enum, or a struct that reads names which
+///   it does not write, that last must be sent as that too.
 ///
 /// ```no_run
 /// fn sum((from, to): (u64, u64)) -> u64 {

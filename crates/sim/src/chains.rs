@@ -243,6 +243,9 @@ impl World {
             self.write(at, thread, &holders, write, move |world, result| {
                 world.on_saved(at, thread, ticket, save, result)
             });
+            if bug == Some(Bug::CommitUnsavedOutput) {
+                self.command(at, thread, Command::Saved);
+            }
         } else if keeper.wants_append() {
             let holders = match custody.phase() {
                 Phase::Settled if keeper.holders().is_empty() => choose(&[]),

@@ -41,6 +41,8 @@ pub struct Coverage {
     pub rebirths: u64,
     /// How often a thread was seen to be suspended.
     pub suspensions: u64,
+    /// How often tentative output was voided.
+    pub voidings: u64,
 }
 
 impl std::ops::Add for Coverage {
@@ -60,6 +62,7 @@ impl std::ops::Add for Coverage {
             rollbacks: self.rollbacks + other.rollbacks,
             joined: self.joined + other.joined,
             suspensions: self.suspensions + other.suspensions,
+            voidings: self.voidings + other.voidings,
             left: self.left + other.left,
             stewarded: self.stewarded + other.stewarded,
         }
@@ -73,6 +76,8 @@ pub struct Checker {
     pub is_coupled: bool,
     /// The job changes its kind of recovery as its ranks vote and spawn.
     pub may_change_recovery: bool,
+    /// Its ranks race, so only committed output is anybody's business.
+    pub is_wide: bool,
     /// Of the thread that is running.
     incarnation: u64,
     violation: Option<Violation>,
@@ -141,6 +146,14 @@ impl Checker {
         self.require(program.is_intact(), || {
             Violation::P2(format!("{thread} has pages from different moments"))
         });
+        if self.is_wide {
+            let agrees =
+                self.output.get(&thread).is_none_or(|it| program.transcript.starts_with(it));
+            self.require(agrees, || {
+                Violation::P3(format!("{thread} contradicts what it has shown"))
+            });
+            self.exited.insert(thread, program.clone());
+        }
     }
 
     /// Gives how much of the thread's output is stored.
@@ -154,6 +167,10 @@ impl Checker {
         let stored = Mark::default().after(stored);
         self.require(agrees, || Violation::P3(format!("{thread} contradicts its own output")));
         stored
+    }
+
+    pub fn on_commit(&mut self, thread: ThreadId, bytes: &[u8]) {
+        self.output.entry(thread).or_default().extend(bytes);
     }
 
     pub fn on_exit(&mut self, thread: ThreadId, program: &Program) {
@@ -173,7 +190,11 @@ impl Checker {
                     Violation::P3(format!("{to} did not get just what {from} sent"))
                 });
             }
-            let agrees = self.output.get(from).map_or(0, Vec::len) as u64 == sender.written_bytes;
+            let shown = self.output.get(from).map_or(&[][..], Vec::as_slice);
+            let agrees = match self.is_wide {
+                true => shown == sender.transcript,
+                false => shown.len() as u64 == sender.written_bytes,
+            };
             self.require(agrees, || {
                 Violation::P3(format!("the output of {from} is not what it wrote"))
             });

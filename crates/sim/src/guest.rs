@@ -11,6 +11,7 @@ use tidewater_protocol::wire::control::Stream;
 
 pub const PAGES: usize = 8;
 const MESSAGES_EACH: u64 = 12;
+const RACING_STEPS: u64 = 100;
 const PORT: u64 = 0;
 const CHILD_PORT: u64 = 1;
 
@@ -34,6 +35,8 @@ pub struct Program {
     pub written_bytes: u64,
     pub child: Option<ThreadId>,
     heard_child: bool,
+    /// All that a wide rank has written.
+    pub transcript: Vec<u8>,
 }
 
 fn mix(a: u64, b: u64) -> u64 {
@@ -54,7 +57,10 @@ impl Guest {
     /// What is left of it after a trip through a record.
     pub fn shipped(&self) -> Self {
         let record = postcard::to_stdvec(&self.io).expect("a record can be written");
-        Self { io: postcard::from_bytes(&record).expect("and read"), program: self.program.clone() }
+        let mut io: ThreadIo = postcard::from_bytes(&record).expect("and read");
+        let commits = postcard::to_stdvec(&self.io.commits()).expect("they can be written");
+        io.set_commits(postcard::from_bytes(&commits).expect("and read"));
+        Self { io, program: self.program.clone() }
     }
 
     /// Makes one call. If it returns, the program learns from it and writes a page, which it names.
@@ -64,6 +70,7 @@ impl Guest {
         }
         let told = match self.io.parent() {
             Some(parent) => ready!(self.child_call(parent, fx, checker)),
+            None if checker.is_wide => ready!(self.racing_call(wall_ns, fx, checker)),
             None => ready!(self.rank_call(wall_ns, fx, checker)),
         };
         let program = &mut self.program;
@@ -153,6 +160,27 @@ impl Guest {
             }
             _ => self.exit(fx, checker),
         }
+    }
+
+    /// No log has the moment at which it runs, and all that it does depends on that.
+    fn racing_call(&mut self, wall_ns: u64, fx: &mut Effects, checker: &mut Checker) -> Poll<u64> {
+        let (step, race) = (self.program.step, mix(self.program.mind, wall_ns));
+        let stream = match (step, self.program.mind >> 40 & 31) {
+            _ if step >= RACING_STEPS + 3 => return self.exit(fx, checker),
+            (RACING_STEPS.., _) => Stream::File("result".into()),
+            (_, 0) => {
+                ready!(self.io.try_checkpoint(fx));
+                checker.on_checkpoint_returned(self.io.me(), step);
+                return Poll::Ready(race);
+            }
+            (_, 1..8) => Stream::Stdout,
+            (_, 8) => Stream::Stderr,
+            _ => return self.io.try_clock(race >> 8, fx).map(|_| race),
+        };
+        let text = format!("{:x}{}", race >> (race & 31), if race & 96 == 0 { " " } else { "\n" });
+        ready!(self.io.try_write(&stream, text.as_bytes(), fx));
+        self.program.transcript.extend(text.bytes());
+        Poll::Ready(race)
     }
 
     fn print(&mut self, fx: &mut Effects) -> Poll<u64> {

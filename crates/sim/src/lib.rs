@@ -18,6 +18,7 @@ mod node;
 mod stewards;
 mod suspensions;
 mod transfer;
+mod wide;
 mod world;
 
 pub use checker::{Coverage, Violation};
@@ -55,6 +56,14 @@ pub enum Bug {
     RelaxWhileJoining,
     /// Ranks are not told to keep their mail for the job's last cut.
     RelaxWhileLeaving,
+    /// A wide rank is told that a checkpoint is safe as soon as it is captured.
+    CommitUnsavedOutput,
+    /// The store keeps what a lost copy of a wide rank printed after its checkpoint.
+    KeepVoidOutput,
+    /// The store confirms a wide rank's tentative record, and forgets it.
+    LoseTentativeWrite,
+    /// One write of a wide rank is not tracked, as when a page is marked clean while another core stores to it.
+    LoseWrite,
 }
 
 pub fn run(seed: u64, bug: Option<Bug>) -> Result<Coverage, Violation> {
@@ -91,6 +100,16 @@ pub fn run_suspending(seed: u64) -> Result<Coverage, Violation> {
         _ => {}
     }
     world.suspend_at_random();
+    world.run()
+}
+
+/// As [`run`], for ranks that race and so cannot replay. Half of the seeds suspend them too.
+pub fn run_wide(seed: u64, bug: Option<Bug>) -> Result<Coverage, Violation> {
+    let mut world = world::World::new(seed, bug);
+    world.checker.is_wide = true;
+    if seed % 2 == 1 {
+        world.suspend_at_random();
+    }
     world.run()
 }
 

@@ -11,10 +11,10 @@ struct Args {
     first: u64,
     #[arg(long, default_value_t = 10_000)]
     seeds: u64,
-    // Each of these three simulates another protocol, and gains coverage of it: 200,000 seeds were
+    // Each of these four simulates another protocol, and gains coverage of it: 200,000 seeds were
     // run with stewards, and 300,000 with each of the others. They are off because a run tries one
-    // at a time. Turn one on after a change to its protocol. See journal/cells.md and
-    // journal/job-recovery.md.
+    // at a time. Turn one on after a change to its protocol. See journal/cells.md,
+    // journal/job-recovery.md and journal/tentative-output.md.
     /// Has stewards renew most leases.
     #[arg(long)]
     cells: bool,
@@ -24,14 +24,18 @@ struct Args {
     /// Has the job change its kind of recovery as it runs.
     #[arg(long, conflicts_with_all = ["cells", "coupled"])]
     changing: bool,
+    /// Has the ranks race, as those with `--cpus` do.
+    #[arg(long, conflicts_with_all = ["cells", "coupled", "changing"])]
+    wide: bool,
 }
 
 fn main() -> ExitCode {
-    let Args { first, seeds, cells, coupled, changing } = Args::parse();
+    let Args { first, seeds, cells, coupled, changing, wide } = Args::parse();
     let simulate = match (cells, coupled, changing) {
         (true, ..) => tidewater_sim::run_in_cells,
         (_, true, _) => tidewater_sim::run_coupled,
         (.., true) => tidewater_sim::run_changing,
+        _ if wide => tidewater_sim::run_wide,
         _ => tidewater_sim::run,
     };
     let run = |seed| {

@@ -310,6 +310,7 @@ impl World {
     ) {
         let (mut fx, serial) =
             (Effects { now: self.clock(at), ..Effects::default() }, self.serial());
+        let is_wide = self.checker.is_wide;
         let resident = self.session(at).admit(thread);
         let (entry, log) = (resident.entry.clone().expect("it is the owner"), log.map(Into::into));
         let guest = match saved {
@@ -317,10 +318,13 @@ impl World {
                 guest.io.land(entry.epoch, log, &mut fx);
                 guest
             }
-            None => Guest {
-                io: ThreadIo::new(thread, RANKS, entry.parent, entry.epoch, log, &mut fx),
-                program: Default::default(),
-            },
+            None => {
+                let mut io = ThreadIo::new(thread, RANKS, entry.parent, entry.epoch, log, &mut fx);
+                if is_wide {
+                    io.forgo_replay();
+                }
+                Guest { io, program: Default::default() }
+            }
         };
         let is_behind = !guest.io.watermark().covers(entry.watermark);
         let mut keeper = Keeper::new(history.starting_under(&entry));
@@ -377,6 +381,7 @@ impl World {
         copy.guest.io.tick(&mut fx);
         if !is_paused
             && let Poll::Ready(page) = copy.guest.step(wall_ns, &mut fx, &mut self.checker)
+            && (self.bug != Some(Bug::LoseWrite) || copy.guest.program.step != 50)
         {
             copy.writes.mark(page);
         }
@@ -513,7 +518,10 @@ impl World {
         let store = move |world: &mut World| {
             world.controller.directory.entry(key(thread)).filter(|entry| entry.epoch == epoch)?;
             chunks.iter().fold(None, |_, chunk| {
-                Some(world.checker.on_output(thread, chunk.offset, &chunk.bytes))
+                Some(match world.checker.is_wide {
+                    true => world.store_tentative(thread, chunk),
+                    false => world.checker.on_output(thread, chunk.offset, &chunk.bytes),
+                })
             })
         };
         self.ask_controller(at, store, move |world, stored| {

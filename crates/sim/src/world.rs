@@ -50,6 +50,7 @@ pub struct World {
     pub offers: BTreeSet<u64>,
     /// Threads move on orders, by way of the dispatcher, and not one by one.
     pub has_orders: bool,
+    pub tentative: BTreeMap<ThreadId, crate::wide::Store>,
     loss: f64,
     events: BTreeMap<(Duration, u64), Event>,
     serial: u64,
@@ -68,6 +69,7 @@ impl World {
             cut: BTreeSet::new(),
             offers: BTreeSet::new(),
             has_orders: false,
+            tentative: BTreeMap::new(),
             unlucky: rng.random_range(0..NODES),
             loss: [0.0, 0.01, 0.05][rng.random_range(0..3)],
             events: BTreeMap::new(),

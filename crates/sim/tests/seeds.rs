@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use tidewater_sim::{
     Bug, Coverage, Violation, run, run_changing, run_coupled, run_in_cells, run_suspending,
-    run_with_orders,
+    run_wide, run_with_orders,
 };
 
 const SEEDS: u64 = 4_000;
@@ -154,6 +154,30 @@ fn each_mistake_in_the_recovery_of_a_whole_job_is_noticed() {
     ] {
         let is_caught = |seed| {
             std::panic::catch_unwind(|| run_coupled(seed, Some(bug))).is_ok_and(|run| run.is_err())
+        };
+        assert!((0..SEEDS).into_par_iter().any(is_caught), "{bug:?} goes unnoticed");
+    }
+}
+
+#[test]
+fn nothing_shown_is_contradicted_by_ranks_that_race_and_cannot_replay() {
+    let run = |seed| run_wide(seed, None).unwrap_or_else(|why| panic!("seed {seed}: {why:?}"));
+    let all = (0..SEEDS).into_par_iter().map(run).reduce(Coverage::default, |a, b| a + b);
+    let counts = [all.faults, all.moves, all.suspensions, all.restores, all.voidings];
+    assert!(counts.iter().all(|count| *count > SEEDS), "the runs exercise too little: {all:?}");
+}
+
+#[test]
+fn a_lost_write_or_a_false_commit_of_a_rank_that_races_is_noticed() {
+    for bug in
+        [Bug::CommitUnsavedOutput, Bug::KeepVoidOutput, Bug::LoseTentativeWrite, Bug::LoseWrite]
+    {
+        let is_caught = |seed| {
+            let violation = run_wide(seed, Some(bug)).err();
+            match bug {
+                Bug::LoseWrite => matches!(violation, Some(Violation::P2(_))),
+                _ => matches!(violation, Some(Violation::P3(_))),
+            }
         };
         assert!((0..SEEDS).into_par_iter().any(is_caught), "{bug:?} goes unnoticed");
     }

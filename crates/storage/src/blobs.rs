@@ -1,7 +1,7 @@
 //! Programs and input files: immutable, and named by their BLAKE3 hash.
 //!
 //! Invariant: a file gets its digest as its name only once its bytes have matched that digest
-//! and been synced. Anything else in the folder is an interrupted write.
+//! and been synced, unless its writer waives the sync. Anything else in the folder is an interrupted write.
 
 use crate::folder;
 use std::{
@@ -152,6 +152,19 @@ impl BlobWriter {
     /// Checks the hash, and returns once the blob would survive a loss of power.
     /// Bytes that do not match the digest are an error of kind `InvalidData`.
     pub fn finish(mut self) -> io::Result<()> {
+        self.complete()?;
+        self.sync()?;
+        self.file.persist(self.blobs.path(self.digest))?;
+        folder::sync(&self.blobs.dir)
+    }
+
+    /// The same with no sync. It is for a copy that is verified after every restart, and can be fetched again.
+    pub fn finish_unsynced(mut self) -> io::Result<()> {
+        self.complete()?;
+        Ok(self.file.persist(self.blobs.path(self.digest)).map(drop)?)
+    }
+
+    fn complete(&mut self) -> io::Result<()> {
         let found = Digest(*self.hasher.finalize().as_bytes());
         if found != self.digest {
             let (len, wanted) = (self.hasher.count(), self.digest);
@@ -159,10 +172,7 @@ impl BlobWriter {
             return Err(io::Error::new(io::ErrorKind::InvalidData, text));
         }
         self.write_piece()?;
-        self.file.as_file().set_permissions(Permissions::from_mode(0o444))?;
-        self.sync()?;
-        self.file.persist(self.blobs.path(self.digest))?;
-        folder::sync(&self.blobs.dir)
+        self.file.as_file().set_permissions(Permissions::from_mode(0o444))
     }
 
     fn write_piece(&mut self) -> io::Result<()> {

@@ -34,7 +34,12 @@ impl Drop for Open {
 impl Chains {
     /// Opens or creates the store in `dir`, which one process at a time may use.
     pub fn open(dir: impl AsRef<Path>) -> io::Result<Self> {
-        let store = Store::open(&std::path::absolute(dir)?)?;
+        Self::open_with(dir.as_ref(), crate::DiskBlock::of_folder(dir.as_ref())?)
+    }
+
+    /// The same, on a disk whose blocks are known.
+    pub fn open_with(dir: &Path, block: crate::DiskBlock) -> io::Result<Self> {
+        let store = Store::open(&std::path::absolute(dir)?, block)?;
         Ok(Self(Arc::new(Open {
             store,
             scrub_from: Mutex::new((Bound::Unbounded, 0)),

@@ -5,14 +5,13 @@
 use crate::{
     PAGE,
     heap::Block,
-    image::{Image, Place},
+    image::{Image, Place, page_checksum},
     store::Store,
 };
 use bytes::Bytes;
 use std::{cell::RefCell, sync::Arc};
 use tidewater_model::{PAGE_BYTES, PageSet, ThreadKey};
 use tidewater_protocol::chain::{Refusal, Stamp};
-use xxhash_rust::xxh3::xxh3_64;
 
 /// Reading through this many unwanted slots costs about as much as another request.
 const BRIDGE_SLOTS: u64 = 16;
@@ -197,7 +196,10 @@ impl Stack {
             (extent[0].slot * PAGE_BYTES, buffer)
         }));
         self.store.heap.read_scattered(&mut pieces)
-            && into.chunks(PAGE).zip(places).all(|(page, place)| xxh3_64(page) == place.checksum)
+            && into
+                .chunks(PAGE)
+                .zip(places)
+                .all(|(page, place)| page_checksum(page) == place.checksum)
     }
 
     /// Reads pages of one layer, each to its position in `into`, with one request of the disk.
@@ -220,8 +222,9 @@ impl Stack {
                 Ok(())
             })?;
         }
-        let is_sound =
-            |(at, place): &(usize, &Place)| xxh3_64(&into[at * PAGE..][..PAGE]) == place.checksum;
+        let is_sound = |(at, place): &(usize, &Place)| {
+            page_checksum(&into[at * PAGE..][..PAGE]) == place.checksum
+        };
         if pages.iter().all(is_sound) { Ok(()) } else { Err(Refusal::Corrupt) }
     }
 

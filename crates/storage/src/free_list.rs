@@ -1,21 +1,26 @@
 //! Which slots of the heap are free. A slot is room for one page.
 //!
-//! Invariant: gaps lie below `end`, and touch neither it nor one another.
+//! Invariants: gaps lie below `end`, and touch neither it nor one another. Slots are taken for writing only
+//! from blocks of the disk that are wholly free.
 
+use crate::DiskBlock;
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
 };
 
-/// The most slots that are allocated or written at once. Requests of 256 KiB reach the
-/// disk's full speed, yet a log sync that queues behind a few of them hardly notices.
+/// The slots of a buffer for reading, or for gathering small writes.
 pub const BLOCK_SLOTS: u64 = 64;
+/// The most slots that are allocated or written at once. Requests of 512 KiB come near the
+/// disk's full speed, yet a log sync that queues behind one hardly notices.
+pub const MOST_SLOTS: u64 = 128;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct FreeList {
+    disk_block: DiskBlock,
     /// From each gap's start to its end.
     gaps: BTreeMap<u64, u64>,
-    /// Each gap's length, counted up to a block, and its start.
+    /// How many slots of each gap can be written, counted up to `MOST_SLOTS`, and its start.
     by_fit: BTreeSet<(u64, u64)>,
     end: u64,
     used: u64,
@@ -23,9 +28,10 @@ pub struct FreeList {
 
 impl FreeList {
     /// Everything is free but `used`, whose ranges do not overlap.
-    pub fn around(mut used: Vec<Range<u64>>) -> Self {
+    pub fn around(mut used: Vec<Range<u64>>, disk_block: DiskBlock) -> Self {
         used.sort_by_key(|range| range.start);
-        let mut list = Self::default();
+        let (gaps, by_fit) = Default::default();
+        let mut list = Self { disk_block, gaps, by_fit, end: 0, used: 0 };
         for range in used {
             assert!(range.start >= list.end, "two checkpoints claim heap slot {}", range.start);
             list.insert(list.end..range.start);
@@ -39,16 +45,18 @@ impl FreeList {
         self.used
     }
 
-    /// Takes the gap that fits best. Among those that hold a block it takes the lowest, which
-    /// keeps the file short and successive blocks adjacent.
+    /// Takes the gap that fits best. Among those that hold `MOST_SLOTS` it takes the lowest, which
+    /// keeps the file short and successive writes adjacent.
     pub fn take(&mut self, slots: u64) -> Range<u64> {
-        assert!((1..=BLOCK_SLOTS).contains(&slots));
-        match self.by_fit.range((slots, 0)..).next() {
-            Some(&(_, start)) => self.take_from_gap(start, slots),
+        assert!((1..=MOST_SLOTS).contains(&slots));
+        let gap = self.by_fit.range((slots, 0)..).next().map(|it| it.1);
+        let start = gap.unwrap_or(self.end).next_multiple_of(self.disk_block.pages());
+        match gap {
+            Some(gap) => self.take_from_gap(gap, start..start + slots),
             None => {
-                self.end += slots;
-                self.used += slots;
-                self.end - slots..self.end
+                self.insert(self.end..start);
+                (self.end, self.used) = (start + slots, self.used + slots);
+                start..self.end
             }
         }
     }
@@ -58,10 +66,7 @@ impl FreeList {
         let around = self.gaps.range(..slot).next_back().filter(|(_, end)| **end > slot);
         let (&start, &end) = around.or_else(|| self.gaps.range(slot..).next())?;
         let from = start.max(slot);
-        self.remove(start);
-        self.insert(start..from);
-        self.insert(from..end);
-        Some(self.take_from_gap(from, most.min(end - from)))
+        Some(self.take_from_gap(start, from..end.min(from + most)))
     }
 
     pub fn give(&mut self, mut range: Range<u64>) {
@@ -89,23 +94,29 @@ impl FreeList {
         Some(tail)
     }
 
-    fn take_from_gap(&mut self, start: u64, slots: u64) -> Range<u64> {
+    fn take_from_gap(&mut self, start: u64, slots: Range<u64>) -> Range<u64> {
         let gap = self.remove(start);
-        self.insert(start + slots..gap.end);
-        self.used += slots;
-        start..start + slots
+        self.insert(gap.start..slots.start);
+        self.insert(slots.end..gap.end);
+        self.used += slots.end - slots.start;
+        slots
+    }
+
+    fn fit(&self, gap: &Range<u64>) -> (u64, u64) {
+        let whole = self.disk_block.whole_within(gap);
+        ((whole.end - whole.start).min(MOST_SLOTS), gap.start)
     }
 
     fn insert(&mut self, gap: Range<u64>) {
         if !gap.is_empty() {
             self.gaps.insert(gap.start, gap.end);
-            self.by_fit.insert(((gap.end - gap.start).min(BLOCK_SLOTS), gap.start));
+            self.by_fit.insert(self.fit(&gap));
         }
     }
 
     fn remove(&mut self, start: u64) -> Range<u64> {
         let end = self.gaps.remove(&start).expect("the caller has just seen this gap");
-        self.by_fit.remove(&((end - start).min(BLOCK_SLOTS), start));
+        self.by_fit.remove(&self.fit(&(start..end)));
         start..end
     }
 }
@@ -118,17 +129,24 @@ mod tests {
     proptest! {
         #[test]
         fn no_slot_is_given_out_twice_and_all_come_back(
-            steps in prop::collection::vec((0..7u8, 1..=BLOCK_SLOTS, 0..999usize), 1..200),
+            steps in prop::collection::vec((0..7u8, 1..=MOST_SLOTS, 0..999usize), 1..200),
+            block in prop::sample::select(&DiskBlock::ALL[..]),
         ) {
-            let (mut list, mut held) = (FreeList::default(), Vec::new());
+            let (mut list, mut held) = (FreeList::around(Vec::new(), block), Vec::<Range<u64>>::new());
             for (kind, slots, pick) in steps {
                 match kind {
                     0 | 1 if !held.is_empty() => list.give(held.swap_remove(pick % held.len())),
                     2 => held.extend(list.take_next_gap(pick as u64, slots)),
                     3 => held.extend(list.take_tail(pick as u64)),
-                    _ => held.push(list.take(slots)),
+                    _ => {
+                        let new = list.take(slots);
+                        let end = new.end.next_multiple_of(block.pages());
+                        prop_assert_eq!(new.start % block.pages(), 0);
+                        prop_assert!(held.iter().all(|it| it.end <= new.start || it.start >= end));
+                        held.push(new)
+                    }
                 }
-                let rebuilt = FreeList::around(held.clone());
+                let rebuilt = FreeList::around(held.clone(), block);
                 prop_assert_eq!(&rebuilt.gaps, &list.gaps);
                 prop_assert_eq!((rebuilt.used, rebuilt.end), (list.used, list.end));
             }

@@ -7,7 +7,7 @@
 //! flight at once, so a log sync never finds a long queue at the disk.
 
 use crate::{
-    PAGE, disk_failed,
+    DiskBlock, PAGE, disk_failed,
     free_list::{BLOCK_SLOTS, FreeList},
     scatter::{MOST_PIECES, Scatter},
     turnstile::Turnstile,
@@ -45,6 +45,7 @@ const LOCK_PATIENCE: Duration = Duration::from_secs(5);
 #[derive(Debug)]
 pub struct Heap {
     file: File,
+    block: DiskBlock,
     free: Mutex<FreeList>,
     reads: Turnstile,
     scatter: Scatter,
@@ -60,20 +61,21 @@ pub struct SyncMark(u64);
 
 impl Heap {
     /// Opens the file, and keeps other processes out of the store for as long as it is open.
-    pub fn open(path: &Path) -> io::Result<Arc<Self>> {
+    pub fn open(path: &Path, block: DiskBlock) -> io::Result<Arc<Self>> {
         let mut options = File::options();
         let file = options.read(true).write(true).create(true).mode(0o600).open(path)?;
         lock(&file, path)?;
         if let Err(error) = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
             tracing::warn!(%error, "no direct I/O here, so checkpoints will use the page cache");
         }
-        Ok(Arc::new(Self::in_file(file)))
+        Ok(Arc::new(Self::in_file(file, block)))
     }
 
-    fn in_file(file: File) -> Self {
+    fn in_file(file: File, block: DiskBlock) -> Self {
         Self {
             file,
-            free: Mutex::default(),
+            block,
+            free: FreeList::around(Vec::new(), block).into(),
             reads: Turnstile::at_least(LEAST_READS),
             scatter: Scatter::default(),
             writes: Turnstile::default(),
@@ -92,14 +94,14 @@ impl Heap {
         // Two checkpoints may share a span.
         used.sort_unstable_by_key(|extent| extent.start);
         used.dedup();
-        *self.free.lock() = FreeList::around(used);
+        *self.free.lock() = FreeList::around(used, self.block);
     }
 
     pub fn len_slots(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len() / PAGE_BYTES)
     }
 
-    /// Writes up to a block of whole pages to free slots, and adds those to `span`.
+    /// Writes up to `MOST_SLOTS` aligned pages to free slots, and adds those to `span`.
     pub fn extend(self: &Arc<Self>, span: &mut Span, pages: &[u8]) -> Result<(), Refusal> {
         let slots = self.free.lock().take((pages.len() / PAGE) as u64);
         let offset = slots.start * PAGE_BYTES;
@@ -159,8 +161,10 @@ impl Heap {
     pub fn trim(&self) {
         let punch = |slots: Range<u64>| {
             let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-            for start in slots.clone().step_by(TRIM_SLOTS as usize) {
-                let len = TRIM_SLOTS.min(slots.end - start) * PAGE_BYTES;
+            // To punch a part of a disk's block would write the rest again.
+            let whole = self.block.whole_within(&slots);
+            for start in whole.clone().step_by(TRIM_SLOTS as usize) {
+                let len = TRIM_SLOTS.min(whole.end - start) * PAGE_BYTES;
                 if let Err(error) =
                     rustix::fs::fallocate(&self.file, flags, start * PAGE_BYTES, len)
                 {
@@ -265,7 +269,7 @@ mod tests {
     #[test]
     fn a_later_sync_does_not_vouch_for_writes_that_a_failed_one_may_have_lost() {
         // This device takes writes, keeps nothing, and fails to sync.
-        let mut heap = Heap::in_file(File::create("/dev/null").unwrap());
+        let mut heap = Heap::in_file(File::create("/dev/null").unwrap(), DiskBlock::PAGE);
         let before = heap.mark();
         assert!(matches!(heap.sync(), Err(Refusal::Disk(_))));
 

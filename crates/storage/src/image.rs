@@ -11,7 +11,7 @@
 
 use crate::{
     PAGE, encode,
-    free_list::BLOCK_SLOTS,
+    free_list::{BLOCK_SLOTS, MOST_SLOTS},
     heap::{Block, Heap, Span},
 };
 use bytes::Bytes;
@@ -22,6 +22,11 @@ use tidewater_protocol::chain::Refusal;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 const INDEX_ENTRY_BYTES: usize = 16;
+
+/// XXH3, by the library that picks the processor's widest vectors at run time.
+pub fn page_checksum(page: &[u8]) -> u64 {
+    twox_hash::XxHash3_64::oneshot(page)
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Image {
@@ -174,11 +179,27 @@ impl LayerWriter {
         Self { heap: heap.clone(), span, block, filled: 0, pages: 0, trailer: Vec::new() }
     }
 
-    pub fn push(&mut self, address: u64, page: &[u8]) -> Result<(), Refusal> {
-        self.trailer.extend_from_slice(&address.to_le_bytes());
-        self.trailer.extend_from_slice(&xxh3_64(page).to_le_bytes());
-        self.pages += 1;
-        self.put(page)
+    /// Adds the `pages` that lie at `addresses`. If they are many, and aligned, they are not copied first.
+    pub fn push(
+        &mut self,
+        addresses: impl Iterator<Item = u64>,
+        pages: &[u8],
+    ) -> Result<(), Refusal> {
+        for (address, page) in addresses.zip(pages.chunks(PAGE)) {
+            self.trailer.extend_from_slice(&address.to_le_bytes());
+            self.trailer.extend_from_slice(&page_checksum(page).to_le_bytes());
+            self.pages += 1;
+        }
+        for piece in pages.chunks(MOST_SLOTS as usize * PAGE) {
+            let is_aligned = piece.as_ptr().addr().is_multiple_of(PAGE);
+            if is_aligned && piece.len() >= BLOCK_SLOTS as usize * PAGE {
+                self.flush()?;
+                self.heap.extend(&mut self.span, piece)?;
+            } else {
+                piece.chunks(PAGE).try_for_each(|page| self.put(page))?;
+            }
+        }
+        Ok(())
     }
 
     /// The layer, written but not synced, unless it has no pages.
@@ -189,9 +210,7 @@ impl LayerWriter {
     fn close(mut self) -> Result<Arc<Piece>, Refusal> {
         let trailer = std::mem::take(&mut self.trailer);
         trailer.chunks(PAGE).try_for_each(|page| self.put(page))?;
-        if self.filled > 0 {
-            self.flush()?;
-        }
+        self.flush()?;
         Ok(Arc::new(Piece {
             span: self.span,
             pages: self.pages,
@@ -210,7 +229,15 @@ impl LayerWriter {
     }
 
     fn flush(&mut self) -> Result<(), Refusal> {
-        let filled = std::mem::take(&mut self.filled);
-        self.heap.extend(&mut self.span, &self.block[..filled])
+        match std::mem::take(&mut self.filled) {
+            0 => Ok(()),
+            filled => self.heap.extend(&mut self.span, &self.block[..filled]),
+        }
     }
+}
+
+#[test]
+fn pages_have_the_checksums_that_earlier_releases_gave_them() {
+    let page: Vec<u8> = std::iter::repeat_with(rand::random).take(PAGE).collect();
+    assert_eq!(page_checksum(&page), xxh3_64(&page));
 }

@@ -5,7 +5,9 @@
 //! a failed write or sync the file is not written at all.
 
 use crate::{
-    PAGE, folder,
+    DiskBlock, PAGE,
+    disk_block::SpacedFile,
+    folder,
     sectors::{self, Header, PAGE_SECTORS, SECTOR, TALLY_SECTORS, Unreadable},
 };
 use rustix::fs::{Advice, fadvise};
@@ -26,7 +28,7 @@ const PIECE_SECTORS: usize = 2048;
 
 #[derive(Debug)]
 pub struct Journal {
-    file: File,
+    file: SpacedFile,
     header: Header,
     end: usize,
     capacity: usize,
@@ -36,13 +38,17 @@ pub struct Journal {
 
 impl Journal {
     /// The folder's journal and its batches. `None` if it has none, or one that is damaged.
-    pub fn open(dir: &Path) -> io::Result<Option<(Self, Vec<Vec<u8>>)>> {
+    pub fn open(dir: &Path, block: DiskBlock) -> io::Result<Option<(Self, Vec<Vec<u8>>)>> {
         Self::discard_draft(dir);
         let path = dir.join(NAME);
         let file = match File::options().read(true).write(true).open(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             file => file?,
         };
+        let mut first = [0; SECTOR];
+        // If this fails, so does the reading of it all.
+        let _ = file.read_exact_at(&mut first, 0);
+        let file = SpacedFile { file, block: sectors::block_of(&first) };
         let (bytes, read_error) = read_from_disk(&file)?;
         let sectors::Contents { version, header, mut batches, mut end } = match sectors::decode(
             &bytes,
@@ -58,18 +64,18 @@ impl Journal {
                 return Ok(None);
             }
             Err(Unreadable::Version(version)) => {
-                let (path, known) = (path.display(), sectors::VERSION);
+                let (path, known) = (path.display(), sectors::SPACED_VERSION);
                 return Err(io::Error::other(format!(
                     "{path} has format {version}, but this release reads up to {known}; \
                      run the release that wrote it, or start this node on an empty folder"
                 )));
             }
         };
-        // One of an earlier version has no room, so the first change replaces it.
-        let capacity =
-            if version == sectors::VERSION { bytes.len() / PAGE * PAGE_SECTORS } else { end };
+        // One of an earlier version, or for smaller blocks, has no room, so the first change replaces it.
+        let is_fit = version >= sectors::VERSION && file.block >= block;
+        let capacity = if is_fit { bytes.len() / PAGE * PAGE_SECTORS } else { end };
         if let Some(batch) = header.find_spare(&bytes, end) {
-            file.write_all_at(&header.batch(end, &batch), (end * SECTOR) as u64)?;
+            file.write_pages(&header.batch(end, &batch), (end * SECTOR) as u64)?;
             file.sync_data()?;
             end += sectors::count(batch.len());
             batches.push(batch);
@@ -84,7 +90,7 @@ impl Journal {
     /// Writes a journal that starts with `first_batch` and has `room` sectors to spare. It replaces
     /// the folder's journal only at [`Journal::install`]. Its position is past `after`.
     pub fn draft(
-        dir: &Path,
+        (dir, block): (&Path, DiskBlock),
         disk_id: u64,
         after: Option<JournalPosition>,
         first_batch: &[u8],
@@ -93,11 +99,12 @@ impl Journal {
         let last_salt = after.map_or_else(rand::random, |position| position.file);
         let salt = last_salt.wrapping_add(rand::random_range(1..1 << 32));
         let header = Header { disk_id, salt };
-        let start = [header.encode(), header.batch(PAGE_SECTORS, first_batch)].concat();
+        let start = [header.encode(block), header.batch(PAGE_SECTORS, first_batch)].concat();
         let end = start.len() / SECTOR;
         Self::discard_draft(dir);
         let mut options = File::options();
         let file = options.write(true).create_new(true).mode(0o600).open(dir.join(DRAFT_NAME))?;
+        let file = SpacedFile { file, block };
         let capacity = end + room.next_multiple_of(PAGE_SECTORS) + PAGE_SECTORS + TALLY_SECTORS;
         let mut journal = Self { file, header, end, capacity, next_tally: 0 };
         journal.fill(&start).inspect_err(|_| Self::discard_draft(dir))?;
@@ -132,7 +139,7 @@ impl Journal {
         if count > 0 {
             self.write(self.end, &self.header.batch(self.end, batch))?;
             self.end += count;
-            self.file.write_all_at(&self.header.mark(self.end), (self.end * SECTOR) as u64)?;
+            self.file.write_pages(&self.header.mark(self.end), (self.end * SECTOR) as u64)?;
             self.write_tally()?;
         }
         Ok(self)
@@ -143,7 +150,7 @@ impl Journal {
         let first = self.end + sectors::count(batch.len()) + PAGE_SECTORS;
         let spare = self.header.spare(first, self.end, batch);
         if !batch.is_empty() && first + spare.len() / SECTOR + TALLY_SECTORS <= self.capacity {
-            self.file.write_all_at(&spare, (first * SECTOR) as u64)?;
+            self.file.write_pages(&spare, (first * SECTOR) as u64)?;
         }
         Ok(self)
     }
@@ -156,7 +163,7 @@ impl Journal {
     fn write_tally(&mut self) -> io::Result<()> {
         let first = self.capacity - TALLY_SECTORS + self.next_tally * PAGE_SECTORS;
         self.next_tally ^= 1;
-        self.file.write_all_at(&self.header.tally(first, self.end), (first * SECTOR) as u64)
+        self.file.write_pages(&self.header.tally(first, self.end), (first * SECTOR) as u64)
     }
 
     /// One at a time, so that a loss of power leaves the other.
@@ -177,7 +184,7 @@ impl Journal {
                 false => self.header.blanks(first..first + PAGE_SECTORS),
             };
             if !bytes[first * SECTOR..].starts_with(&page) {
-                self.file.write_all_at(&page, (first * SECTOR) as u64)?;
+                self.file.write_pages(&page, (first * SECTOR) as u64)?;
             }
         }
         self.file.sync_data()
@@ -193,12 +200,12 @@ impl Journal {
             self.write(first, &blanks)?;
         }
         // It is cached in large folios, all of whose blocks the kernel would visit at each append.
-        let _ = fadvise(&self.file, 0, None, Advice::DontNeed);
+        let _ = fadvise(&self.file.file, 0, None, Advice::DontNeed);
         self.renew_tallies()
     }
 
     fn write(&self, sector: usize, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, (sector * SECTOR) as u64)?;
+        self.file.write_pages(bytes, (sector * SECTOR) as u64)?;
         self.file.sync_data()
     }
 
@@ -211,19 +218,19 @@ impl Journal {
     /// From here on writes vanish and syncs fail, as on a dying disk.
     #[cfg(test)]
     pub fn sabotage(&mut self) {
-        self.file = File::create("/dev/null").unwrap();
+        self.file.file = File::create("/dev/null").unwrap();
     }
 }
 
 /// Reads what the disk has. The page cache may have more, even marked clean by a sync that failed.
 ///
 /// A disk may refuse to read a torn sector. Such a page is left as zeros, and the error is returned too.
-fn read_from_disk(file: &File) -> io::Result<(Vec<u8>, Option<io::Error>)> {
+fn read_from_disk(file: &SpacedFile) -> io::Result<(Vec<u8>, Option<io::Error>)> {
     file.sync_data()?;
-    fadvise(file, 0, None, Advice::DontNeed)?;
-    let (mut bytes, mut read_error) = (vec![0; file.metadata()?.len() as usize], None);
+    fadvise(&file.file, 0, None, Advice::DontNeed)?;
+    let (mut bytes, mut read_error) = (vec![0; file.bytes()? as usize], None);
     for (at, page) in (0..).step_by(PAGE).zip(bytes.chunks_mut(PAGE)) {
-        match file.read_exact_at(page, at) {
+        match file.read_page(page, at) {
             Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
                 read_error = Some(error)
             }
@@ -231,6 +238,6 @@ fn read_from_disk(file: &File) -> io::Result<(Vec<u8>, Option<io::Error>)> {
         }
     }
     // It is now cached in large folios, which a file system may write back whole.
-    fadvise(file, 0, None, Advice::DontNeed)?;
+    fadvise(&file.file, 0, None, Advice::DontNeed)?;
     Ok((bytes, read_error))
 }

@@ -8,7 +8,7 @@
 //! failure nothing is confirmed until the whole table has been written to a new file.
 
 use crate::{
-    encode,
+    DiskBlock, encode,
     image::Image,
     journal::Journal,
     sectors::{self, SECTOR},
@@ -38,6 +38,7 @@ pub const RETRY_AFTER: Duration = Duration::from_millis(100);
 #[derive(Debug)]
 pub struct Ledger {
     dir: PathBuf,
+    block: DiskBlock,
     disk_id: u64,
     state: Mutex<State>,
     synced: Condvar,
@@ -113,12 +114,18 @@ impl State {
 
 impl Ledger {
     /// Replays the folder's journal. Without a sound one, this is a new and empty disk.
-    pub fn open(dir: &Path) -> io::Result<Self> {
-        let (journal, table) = match Journal::open(dir)? {
+    pub fn open(dir: &Path, block: DiskBlock) -> io::Result<Self> {
+        let (journal, table) = match Journal::open(dir, block)? {
             Some((journal, batches)) => (journal, replay(&batches)?),
             None => {
                 let table = Table::default();
-                let draft = Journal::draft(dir, rand::random(), None, &encode(&table), FIRST_ROOM)?;
+                let draft = Journal::draft(
+                    (dir, block),
+                    rand::random(),
+                    None,
+                    &encode(&table),
+                    FIRST_ROOM,
+                )?;
                 (draft.install(dir)?, table)
             }
         };
@@ -128,7 +135,7 @@ impl Ledger {
         let mut state = State { table, journal: Some(journal), ..State::default() };
         state.start_on(room);
         let (state, synced, renewal) = (Mutex::new(state), Condvar::new(), Mutex::default());
-        Ok(Self { dir: dir.into(), disk_id, state, synced, span, renewal })
+        Ok(Self { dir: dir.into(), block, disk_id, state, synced, span, renewal })
     }
 
     pub fn disk_id(&self) -> u64 {
@@ -213,7 +220,13 @@ impl Ledger {
         let draft = MutexGuard::unlocked(&mut state, move || {
             let table = encode(&table);
             let room = LEAST_ROOM.max(3 * sectors::count(table.len() + bytes_wanted)) + old_room;
-            Journal::draft(&self.dir, self.disk_id, Some(self.span().synced_to), &table, room)
+            Journal::draft(
+                (&self.dir, self.block),
+                self.disk_id,
+                Some(self.span().synced_to),
+                &table,
+                room,
+            )
         });
         self.synced.wait_while(&mut state, |state| state.is_syncing);
         let carried = state.carried.take().unwrap_or_default();
@@ -288,14 +301,14 @@ mod tests {
     #[test]
     fn a_failed_sync_is_never_retried_into_success() {
         let dir = tempfile::tempdir().unwrap();
-        let ledger = Ledger::open(dir.path()).unwrap();
+        let ledger = Ledger::open(dir.path(), DiskBlock::PAGE).unwrap();
         ledger.lock().journal.as_mut().unwrap().sabotage();
         assert!(matches!(seal(&ledger, 5), Err(Refusal::Disk(_))));
         assert!(matches!(ledger.sync(ledger.lock()), Err(Refusal::Disk(_))));
 
         // The repeat is confirmed only because everything was written again.
         seal(&ledger, 5).unwrap();
-        let reopened = Ledger::open(dir.path()).unwrap();
+        let reopened = Ledger::open(dir.path(), DiskBlock::PAGE).unwrap();
         assert_eq!(reopened.disk_id(), ledger.disk_id());
         assert_eq!(reopened.lock().table.chain(KEY).unwrap().sealed, Epoch(5));
     }

@@ -18,6 +18,7 @@ mod blobs;
 mod chains;
 mod checkpoint;
 mod chore;
+mod disk_block;
 pub mod folder;
 mod free_list;
 mod heap;
@@ -41,6 +42,7 @@ mod volumes;
 pub use blobs::{BlobWriter, Blobs};
 pub use chains::Chains;
 pub use checkpoint::Checkpoint;
+pub use disk_block::DiskBlock;
 pub use heap::Block;
 pub use saving::{Finished, Saving};
 pub use sectors::VERSION as DISK_VERSION;
@@ -53,8 +55,9 @@ use tidewater_protocol::chain::Refusal;
 const PAGE: usize = tidewater_model::PAGE_BYTES as usize;
 
 pub fn disk_failed(error: std::io::Error) -> Refusal {
+    use std::io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
     match error.kind() {
-        std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded => Refusal::Full,
+        StorageFull | QuotaExceeded | FileTooLarge => Refusal::Full,
         _ => Refusal::Disk(error.to_string()),
     }
 }

@@ -9,7 +9,7 @@ use crate::{
     checkpoint::Stack,
     free_list::BLOCK_SLOTS,
     heap::Block,
-    image::{Image, LayerWriter, Place},
+    image::{Image, LayerWriter},
     store::Store,
     table::{Change, Table},
 };
@@ -60,10 +60,9 @@ fn merge(store: &Arc<Store>, key: ThreadKey, go_on: impl Fn() -> bool) -> Result
         if !go_on() || !is_still_beneath(&stack, &store.ledger.lock().table) {
             return Ok(());
         }
-        stack.read(places, &mut pages[..places.len() * PAGE])?;
-        for (Place { address, .. }, page) in places.iter().zip(pages.chunks(PAGE)) {
-            writer.push(*address, page)?;
-        }
+        let pages = &mut pages[..places.len() * PAGE];
+        stack.read(places, pages)?;
+        writer.push(places.iter().map(|place| place.address), pages)?;
     }
     let merged = writer.finish()?;
     if merged.is_some() && store.heap.sync()? != mark {

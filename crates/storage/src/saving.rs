@@ -57,9 +57,7 @@ impl Saving {
         let writer = self.writer.as_mut().map_err(|refusal| refusal.clone())?;
         self.written.extend_from_slice(pages.runs());
         let addresses = pages.runs().iter().flat_map(|run| run.clone().step_by(PAGE));
-        let mut pages = addresses.zip(bytes.chunks(PAGE));
-        let result = pages.try_for_each(|(address, page)| writer.push(address, page));
-        result.inspect_err(|refusal| self.writer = Err(refusal.clone()))
+        writer.push(addresses, bytes).inspect_err(|refusal| self.writer = Err(refusal.clone()))
     }
 
     /// Adds the next part of the record, ahead of the last, which [`Saving::finish`] takes.

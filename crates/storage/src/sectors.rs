@@ -2,12 +2,13 @@
 //!
 //! ```text
 //! file     header │ batch │ batch │ … │ mark │ blank │ … │ tally │ tally    each a whole number of pages
-//! header   magic: 8 │ version: u32 │ disk id: u64 │ salt: u64 │ zeros │ checksum: u64
+//! header   magic: 8 │ version: u32 │ disk id: u64 │ salt: u64 │ block: u32 │ zeros │ checksum: u64
 //! sector   payload: 496 │ batch's first sector: u32 │ length: u16 │ kind: u16 │ checksum: u64
 //! ```
 //!
 //! A loss of power may leave garbage in the whole 4 KiB page that the disk was writing. So the header and
-//! each batch have pages of their own, filled up with blanks, and no confirmed page is written again.
+//! each batch have pages of their own, filled up with blanks, and no confirmed page is written again. On a disk
+//! with larger blocks, the header gives their size, and each page lies in a block of its own.
 //!
 //! The file is filled with checksummed blanks before it is used, and a batch with a blank in it was never
 //! synced. Once a batch is synced, a mark is written in the page after it, until the next batch takes its
@@ -21,6 +22,7 @@
 //!
 //! Checksums are seeded with the file's salt and the sector's position.
 
+use crate::DiskBlock;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const SECTOR: usize = 512;
@@ -32,6 +34,8 @@ const MAGIC: &[u8; 8] = b"TWCHAINS";
 
 /// Covers the heap's layout and the encoding of the table and its changes too.
 pub const VERSION: u32 = 9;
+/// It differs only in that its pages lie apart.
+pub const SPACED_VERSION: u32 = 10;
 /// It differs only in that its batches share pages, and have no marks.
 pub const OLDEST_VERSION: u32 = 8;
 
@@ -69,9 +73,15 @@ pub fn count(batch_bytes: usize) -> usize {
 }
 
 impl Header {
-    pub fn encode(self) -> Vec<u8> {
+    pub fn encode(self, block: DiskBlock) -> Vec<u8> {
+        let (version, block_bytes) = match block {
+            DiskBlock::PAGE => (VERSION, 0),
+            block => (SPACED_VERSION, block.bytes() as u32),
+        };
         let (disk_id, salt) = (self.disk_id.to_le_bytes(), self.salt.to_le_bytes());
-        let mut sector = [&MAGIC[..], &VERSION.to_le_bytes(), &disk_id, &salt].concat();
+        let mut sector =
+            [&MAGIC[..], &version.to_le_bytes(), &disk_id, &salt, &block_bytes.to_le_bytes()]
+                .concat();
         sector.resize(SECTOR, 0);
         sign(&mut sector, 0);
         [sector, self.blanks(1..PAGE_SECTORS)].concat()
@@ -144,12 +154,17 @@ impl Header {
     }
 }
 
+/// How far apart the pages lie in a file that begins so. [`decode`] finds any damage to that.
+pub fn block_of(header: &[u8; SECTOR]) -> DiskBlock {
+    DiskBlock::of_bytes(word(header, 28)).unwrap_or(DiskBlock::PAGE)
+}
+
 pub fn decode(file: &[u8]) -> Result<Contents, Unreadable> {
     let sectors = file.as_chunks::<SECTOR>().0;
     let first = sectors.first().filter(|first| first.starts_with(MAGIC) && is_signed(first, 0));
     let first = first.ok_or(Unreadable::Damaged { sector: 0 })?;
     let version = word(first, 8) as u32;
-    if !(OLDEST_VERSION..=VERSION).contains(&version) {
+    if !(OLDEST_VERSION..=SPACED_VERSION).contains(&version) {
         return Err(Unreadable::Version(version));
     }
     let header = Header { disk_id: word(first, 12), salt: word(first, 20) };
@@ -212,7 +227,7 @@ mod tests {
     /// Batches in sectors 8, 16 to 17, and 24 to 27, then the mark and a page of blanks.
     fn sample() -> (Vec<u8>, Vec<Vec<u8>>) {
         let batches = vec![vec![1; 10], vec![2; 600], vec![3; 4 * PAYLOAD]];
-        let mut file = HEADER.encode();
+        let mut file = HEADER.encode(DiskBlock::PAGE);
         for batch in &batches {
             file.extend(HEADER.batch(file.len() / SECTOR, batch));
         }
@@ -275,8 +290,8 @@ mod tests {
     #[test]
     fn another_version_is_not_mistaken_for_damage() {
         let (mut file, _) = sample();
-        file[8] = VERSION as u8 + 1;
+        file[8] = SPACED_VERSION as u8 + 1;
         sign(&mut file[..SECTOR], 0);
-        assert_eq!(decode(&file), Err(Unreadable::Version(VERSION + 1)));
+        assert_eq!(decode(&file), Err(Unreadable::Version(SPACED_VERSION + 1)));
     }
 }

@@ -39,11 +39,11 @@ pub struct Store {
 }
 
 impl Store {
-    pub fn open(dir: &Path) -> io::Result<Arc<Self>> {
+    pub fn open(dir: &Path, block: crate::DiskBlock) -> io::Result<Arc<Self>> {
         folder::create(dir)?;
-        let heap = Heap::open(&dir.join("heap"))?;
+        let heap = Heap::open(&dir.join("heap"), block)?;
         // This syncs the folder, and with it the heap's entry.
-        let ledger = Ledger::open(dir)?;
+        let ledger = Ledger::open(dir, block)?;
         let images: Vec<_> = {
             let state = ledger.lock();
             let segments = state.table.segments().map(|(key, segment)| (key, &segment.image));

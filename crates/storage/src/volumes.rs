@@ -6,10 +6,12 @@
 //! header   secret: u64 │ id: u64 │ length: u64 │ checksum of the pages: u64      all little-endian
 //! ```
 //!
+//! On a disk with larger blocks than a page, each slot is padded to whole ones, and the file's name ends with their size.
+//!
 //! Invariant: a read succeeds only if the whole header is right. The catalog says which slots must be whole, so
 //! there is no journal. I/O bypasses the page cache.
 
-use crate::{Block, PAGE, folder, losses::Losses};
+use crate::{Block, DiskBlock, PAGE, folder, losses::Losses};
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, OFlags, SeekFrom, seek};
 use std::collections::BTreeSet;
@@ -32,6 +34,7 @@ static SPARE_BUFFERS: Mutex<Vec<Block>> = Mutex::new(Vec::new());
 
 pub struct VolumeStore {
     dir: PathBuf,
+    block: DiskBlock,
     /// Those that should be here, so that one whose file vanishes is missed.
     names: Mutex<BTreeSet<VolumeName>>,
     losses: Mutex<Losses<VolumeName>>,
@@ -41,6 +44,7 @@ pub struct VolumeStore {
 pub struct VolumeWriter {
     name: VolumeName,
     file: File,
+    block: DiskBlock,
 }
 
 /// A chunk's bytes, with room for its header before them. At first they may be another chunk's.
@@ -52,7 +56,12 @@ pub struct Chunk {
 impl VolumeStore {
     pub fn open(dir: impl AsRef<Path>) -> io::Result<Self> {
         let dir = std::path::absolute(dir)?;
-        Ok(Self { names: list(&dir)?.into(), dir, losses: Mutex::default() })
+        Ok(Self {
+            names: list(&dir)?.into(),
+            block: DiskBlock::of_folder(&dir)?,
+            dir,
+            losses: Mutex::default(),
+        })
     }
 
     /// Those that should be here, and have no file.
@@ -94,8 +103,10 @@ impl VolumeStore {
     pub fn unallocated_bytes(&self, name: VolumeName, chunks: &[(ChunkId, u32)]) -> u64 {
         let file = self.file(name, File::options().read(true)).ok();
         let is_allocated = |id, len| {
-            let hole = file.as_ref().and_then(|it| seek(it, SeekFrom::Hole(offset_of(id))).ok());
-            hole >= Some(offset_of(id) + PAGE as u64 + len)
+            file.as_ref().is_some_and(|(file, block)| {
+                let at = offset_of(id, *block);
+                seek(file, SeekFrom::Hole(at)).is_ok_and(|hole| hole >= at + PAGE as u64 + len)
+            })
         };
         let chunks = chunks.iter().map(|&(id, len)| (id, u64::from(len)));
         chunks.filter(|&(id, len)| !is_allocated(id, len)).map(|(_, len)| len).sum()
@@ -103,11 +114,11 @@ impl VolumeStore {
 
     pub fn writer(&self, name: VolumeName) -> io::Result<VolumeWriter> {
         self.names.lock().insert(name);
-        let file = self.file(name, File::options().write(true).create(true))?;
+        let (file, block) = self.file(name, File::options().write(true).create(true))?;
         if file.metadata()?.len() == 0 {
             folder::sync(&self.dir)?;
         }
-        Ok(VolumeWriter { name, file })
+        Ok(VolumeWriter { name, file, block })
     }
 
     /// `None` if the chunk is missing or damaged. An error may pass.
@@ -116,7 +127,7 @@ impl VolumeStore {
         let mut chunk = Chunk::new(0)?;
         let read = self
             .file(name, File::options().read(true))
-            .and_then(|it| it.read_at(chunk.slot(), offset_of(id)));
+            .and_then(|(file, block)| file.read_at(chunk.slot(), offset_of(id, block)));
         let read_bytes = match read.as_ref().map_err(Errno::from_io_error) {
             Err(Some(Errno::NOENT | Errno::IO | Errno::BADMSG | Errno::UCLEAN)) => 0,
             _ => read?,
@@ -135,36 +146,49 @@ impl VolumeStore {
         below: ChunkId,
     ) -> io::Result<Option<ChunkId>> {
         let last = chunks.last_range_value().map(|(run, _)| ChunkId(run.end - 1));
-        let file = match self.file(name, File::options().write(true)) {
+        let (file, block) = match self.file(name, File::options().write(true)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(last),
             file => file?,
         };
         for gap in chunks.gaps(&(name.id.chunks().start..below.0)) {
-            let (offset, len) = (offset_of(ChunkId(gap.start)), (gap.end - gap.start) * SLOT_BYTES);
+            let (offset, len) =
+                (offset_of(ChunkId(gap.start), block), (gap.end - gap.start) * slot_spacing(block));
             let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
             if let Err(error) = rustix::fs::fallocate(&file, flags, offset, len) {
                 tracing::debug!(%error, "could not return a volume's space to the filesystem");
             }
         }
         let len = file.metadata()?.len();
-        Ok(last.filter(|&last| len <= offset_of(last)))
+        Ok(last.filter(|&last| len <= offset_of(last, block)))
     }
 
     pub fn delete(&self, name: VolumeName) -> io::Result<()> {
         self.names.lock().remove(&name);
-        folder::remove(&self.path(name)).inspect_err(|_| _ = self.names.lock().insert(name))
+        folder::remove(&self.find(name).0).inspect_err(|_| _ = self.names.lock().insert(name))
     }
 
-    fn file(&self, name: VolumeName, options: &mut fs::OpenOptions) -> io::Result<File> {
-        let file = options.mode(0o600).open(self.path(name))?;
+    fn file(
+        &self,
+        name: VolumeName,
+        options: &mut fs::OpenOptions,
+    ) -> io::Result<(File, DiskBlock)> {
+        let (path, block) = self.find(name);
+        let file = options.mode(0o600).open(path)?;
         // The heap has warned of a filesystem that cannot.
         let _ = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT);
-        Ok(file)
+        Ok((file, block))
     }
 
-    fn path(&self, VolumeName { id, secret, opened_at: at }: VolumeName) -> PathBuf {
+    /// Where the volume's file is, or would be made. One that was made on another disk keeps its layout.
+    fn find(&self, VolumeName { id, secret, opened_at: at }: VolumeName) -> (PathBuf, DiskBlock) {
         let words = [id.0, secret, at.cluster.0, at.term, at.nonce, at.batch];
-        self.dir.join(words.map(|word| format!("{word:x}")).join("-"))
+        let path = self.dir.join(words.map(|word| format!("{word:x}")).join("-"));
+        let place = |block: DiskBlock| match block {
+            DiskBlock::PAGE => (path.clone(), block),
+            block => (path.with_extension(block.bytes().to_string()), block),
+        };
+        let mut places = [self.block].into_iter().chain(DiskBlock::ALL).map(place);
+        places.find(|it| it.0.exists()).unwrap_or_else(|| place(self.block))
     }
 }
 
@@ -181,6 +205,8 @@ fn list(dir: &Path) -> io::Result<BTreeSet<VolumeName>> {
 }
 
 fn parse_name(text: &str) -> Option<VolumeName> {
+    let is_block = |it: &str| it.parse().ok().and_then(DiskBlock::of_bytes).is_some();
+    let text = text.split_once('.').filter(|it| is_block(it.1)).map_or(text, |it| it.0);
     let words = text.split('-').map(|word| u64::from_str_radix(word, 16).ok());
     let [id, secret, cluster, term, nonce, batch] = *words.collect::<Option<Vec<_>>>()? else {
         return None;
@@ -189,8 +215,12 @@ fn parse_name(text: &str) -> Option<VolumeName> {
     Some(VolumeName { id: VolumeId(id), secret, opened_at })
 }
 
-fn offset_of(id: ChunkId) -> u64 {
-    id.0 % VOLUME_CHUNKS * SLOT_BYTES
+fn slot_spacing(block: DiskBlock) -> u64 {
+    SLOT_BYTES.next_multiple_of(block.bytes())
+}
+
+fn offset_of(id: ChunkId, block: DiskBlock) -> u64 {
+    id.0 % VOLUME_CHUNKS * slot_spacing(block)
 }
 
 fn header(name: VolumeName, id: ChunkId, bytes: &[u8], checksum: u64) -> Vec<u8> {
@@ -203,7 +233,7 @@ impl VolumeWriter {
         let (mut header, len) = (header(self.name, id, chunk, checksum), chunk.len);
         header.resize(PAGE, 0);
         chunk.slot()[..PAGE].copy_from_slice(&header);
-        self.file.write_all_at(&chunk.slot()[..PAGE + len], offset_of(id))
+        self.file.write_all_at(&chunk.slot()[..PAGE + len], offset_of(id, self.block))
     }
 
     pub fn sync(&self) -> io::Result<()> {
@@ -280,7 +310,8 @@ fn a_chunk_reads_back_until_it_is_damaged_misplaced_or_trimmed() {
     }
     let store = VolumeStore::open(&dir).unwrap();
     assert_eq!(store.names(), [name]);
-    let file = File::options().read(true).write(true).open(store.path(name)).unwrap();
+    let file = File::options().read(true).write(true).open(store.find(name).0).unwrap();
+    let offset_of = |id| offset_of(id, store.block);
     let mut first_header = [0; PAGE];
     file.read_exact_at(&mut first_header, 0).unwrap();
     file.write_all_at(&first_header, offset_of(ids[1])).unwrap();
@@ -292,4 +323,22 @@ fn a_chunk_reads_back_until_it_is_damaged_misplaced_or_trimmed() {
     assert!(read == [None, None, None, Some(vec![9; 2 * PAGE])]);
     file.set_len(offset_of(ids[3])).unwrap();
     assert_eq!(store.trim(name, &kept, ids[3]).unwrap(), Some(ids[3]));
+}
+
+#[test]
+fn a_torn_block_costs_no_earlier_chunk_and_the_file_reads_on_any_disk() {
+    let (dir, block) = (tempfile::tempdir().unwrap(), DiskBlock::of_bytes(64 << 10).unwrap());
+    let name = VolumeName { id: VolumeId(3), secret: 7, ..VolumeName::default() };
+    let [first, second] = [0, 1].map(|nth| ChunkId(name.id.chunks().start + nth));
+    let writer = VolumeStore { block, ..VolumeStore::open(&dir).unwrap() }.writer(name).unwrap();
+    let mut chunk = Chunk::new(CHUNK_BYTES as u32).unwrap();
+    chunk.fill(9);
+    let sum = checksum(&chunk);
+    writer.write(first, &mut chunk, sum).unwrap();
+    let store = VolumeStore::open(&dir).unwrap();
+    let (file, at) =
+        (File::options().write(true).open(store.find(name).0).unwrap(), offset_of(second, block));
+    file.write_all_at(&vec![0xa5; block.bytes() as usize], at - at % block.bytes()).unwrap();
+    assert_eq!(store.names(), [name]);
+    assert!(store.read(name, first).unwrap().is_some_and(|it| *it == *chunk));
 }

@@ -41,7 +41,7 @@ pub mod bargain {
 }
 
 /// Raised whenever anything that the parts say to one another changes shape.
-pub const WIRE_VERSION: u32 = 29;
+pub const WIRE_VERSION: u32 = 30;
 
 /// The most that one notice, call or reply may hold.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;

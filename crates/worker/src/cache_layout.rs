@@ -1,12 +1,12 @@
 //! Says where each of a job's files lies in the memory of a [cache](crate::file_cache).
 //!
 //! Their addresses are far apart, but that memory counts against `ulimit -f`. So there each file begins at
-//! the first whole block after the one before, and the program comes last. A large input begins at a whole
+//! the first whole block after the one before, then the program, and last the late files. A large input begins at a whole
 //! span, as its address does, so that huge pages can map it.
 
 use crate::checksums::BLOCK_BYTES;
 use crate::mapped_files::address_after;
-use tidewater_model::{HUGE_PAGE_BYTES, INPUT_SPACE, LARGE_MEMORY_BYTES};
+use tidewater_model::{HUGE_PAGE_BYTES, INPUT_SPACE, LARGE_MEMORY_BYTES, LATE_SPACE};
 
 /// The address and the offset at which each file begins.
 #[derive(Clone)]
@@ -27,6 +27,12 @@ impl Layout {
         Self(starts)
     }
 
+    /// Puts [`LATE_SPACE`] after a program of this size.
+    pub fn with_late_files(mut self, program_bytes: u64) -> Self {
+        self.0.push((LATE_SPACE.start, self.program_offset() + program_bytes));
+        self
+    }
+
     pub fn offset_of(&self, address: u64) -> u64 {
         let (start, offset) = self.0[self.0.partition_point(|&(start, _)| start <= address) - 1];
         offset + (address - start)
@@ -37,11 +43,13 @@ impl Layout {
         let next = self.0.partition_point(|&(start, _)| start <= address);
         let offset = self.0[next - 1].1;
         offset.is_multiple_of(HUGE_PAGE_BYTES)
-            && self.0.get(next).is_some_and(|it| it.1 - offset >= LARGE_MEMORY_BYTES)
+            && self.0.get(next).is_some_and(|it| {
+                INPUT_SPACE.contains(&it.0) && it.1 - offset >= LARGE_MEMORY_BYTES
+            })
     }
 
     pub fn program_offset(&self) -> u64 {
-        self.0[self.0.len() - 1].1
+        self.0[self.0.partition_point(|&(start, _)| start < LATE_SPACE.start) - 1].1
     }
 }
 

@@ -13,7 +13,7 @@ use crate::cache_layout::Layout;
 use crate::cached_blocks::CachedBlocks;
 use crate::checksums::{BLOCK_BYTES, Checksums};
 use crate::kernel::{huge_pages, lease_clock, userfault::Userfault};
-use crate::protected_blocks::ProtectedBlocks;
+use crate::protected_blocks::{ProtectedBlocks, protect};
 use crate::shared_page::SharedPage;
 use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags, fallocate};
 use rustix::mm::{MapFlags, ProtFlags, mmap};
@@ -21,7 +21,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 use std::{fs::File, io, ops::Range, ptr, time::Duration};
-use tidewater_model::{Input, JobSpec};
+use tidewater_model::{JobSpec, LATE_SPACE};
 
 /// A cache has this much room even on a full node.
 pub const LEAST_ROOM_BYTES: u64 = 16 << 20;
@@ -34,6 +34,7 @@ const COLLAPSE_TRIES: usize = 4;
 
 pub struct FileCache {
     pub memory: File,
+    len: u64,
     pub layout: Layout,
     pub page: &'static SharedPage,
     guard: Guard,
@@ -55,8 +56,8 @@ pub fn most_kept_bytes(spec: &JobSpec, program: &Checksums) -> u64 {
 }
 
 /// Makes the memory of an empty cache for these files.
-pub fn create_memory(inputs: &[Input], program_bytes: u64) -> io::Result<File> {
-    let len = Layout::new(inputs.iter().map(|input| input.bytes)).program_offset() + program_bytes;
+pub fn create_memory(spec: &JobSpec, program: &Checksums) -> io::Result<File> {
+    let len = layout(spec, program).offset_of(LATE_SPACE.start);
     // A file past the limit would kill this process.
     let limit = rustix::process::getrlimit(rustix::process::Resource::Fsize).current;
     if limit.is_some_and(|most| len > most) {
@@ -64,25 +65,30 @@ pub fn create_memory(inputs: &[Input], program_bytes: u64) -> io::Result<File> {
     }
     let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
     let memory = File::from(rustix::fs::memfd_create("tidewater-files", flags)?);
-    memory.set_len(len)?;
+    let late_bytes = u64::from(spec.has_view()) * (LATE_SPACE.end - LATE_SPACE.start);
+    memory.set_len(limit.unwrap_or(u64::MAX).min(len + late_bytes))?;
     rustix::fs::fcntl_add_seals(&memory, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
     Ok(memory)
+}
+
+fn layout(spec: &JobSpec, program: &Checksums) -> Layout {
+    Layout::new(spec.inputs.iter().map(|input| input.bytes)).with_late_files(program.most_bytes())
 }
 
 impl FileCache {
     pub fn new(
         memory: File,
-        spec: &JobSpec,
+        (spec, program): (&JobSpec, &Checksums),
         page: &'static SharedPage,
         has_userfault: bool,
     ) -> io::Result<Self> {
-        let layout = Layout::new(spec.inputs.iter().map(|input| input.bytes));
+        let (layout, len) = (layout(spec, program), memory.metadata()?.len());
         let guard = match has_userfault {
             true => Guard::Faults(Userfault::for_absent_pages()?, Mutex::default()),
             false => Guard::Protection(Mutex::new(ProtectedBlocks::new(layout.clone(), page))),
         };
         let is_shared = spec.has_fixed_programs();
-        Ok(Self { memory, layout, page, guard, is_shared, loaded_at_ms: AtomicU64::default() })
+        Ok(Self { memory, len, layout, page, guard, is_shared, loaded_at_ms: AtomicU64::default() })
     }
 
     /// Must follow the mapping of each input. Blocks of code may be [kept](Self::keep).
@@ -90,6 +96,27 @@ impl FileCache {
         match &self.guard {
             Guard::Faults(faults, _) => faults.fault_on_absent(mapping),
             Guard::Protection(blocks) => lock(blocks).add_input(mapping, is_code),
+        }
+    }
+
+    /// Must follow the mapping of [`LATE_SPACE`].
+    pub fn register_late_space(&self) -> io::Result<()> {
+        match &self.guard {
+            Guard::Faults(faults, _) => faults.fault_on_absent(LATE_SPACE),
+            Guard::Protection(_) => protect(LATE_SPACE, rustix::mm::MprotectFlags::empty()),
+        }
+    }
+
+    /// Must come before a block of a late file is put in. It may be repeated.
+    pub fn register_late_file(&self, pages: Range<u64>, is_code: bool) -> io::Result<()> {
+        match &self.guard {
+            _ if self.layout.offset_of(pages.end) > self.len => {
+                Err(io::Error::other("the job's files together pass its `ulimit -f`; raise that"))
+            }
+            Guard::Protection(blocks) if !pages.is_empty() => {
+                lock(blocks).add_input(pages, is_code)
+            }
+            _ => Ok(()),
         }
     }
 

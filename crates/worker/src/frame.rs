@@ -16,13 +16,18 @@ pub struct Greeting {
     /// A file that has many names comes with its checksums only the first time.
     pub inputs: Vec<JobFile>,
     pub remote_inputs: Vec<tidewater_model::objects::RemoteInput>,
+    /// It is sent a socket over which to ask for late files.
+    pub has_late_files: bool,
     /// It is its worker's first process.
     pub is_first: bool,
     pub runners: usize,
+    /// How many bells it is sent, after the other descriptors.
+    pub bells: usize,
+    pub starts_low: bool,
     pub short_slices: bool,
     pub spares_counter: bool,
+    pub cpuid: crate::cpu::cpuid::Answers,
     pub timer_slack: std::time::Duration,
-    pub cgroup: Option<std::path::PathBuf>,
     pub dirty_tracking: bool,
     /// The node may free any block of the cache of files, so that must be guarded by a userfaultfd.
     pub has_userfault: bool,

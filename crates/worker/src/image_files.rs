@@ -42,5 +42,7 @@ fn released_format() {
     tidewater_schema::Format::default()
         .extensible::<Manifest>("manifest")
         .extensible::<tidewater_model::image::InputAttributes>("attributes")
+        .extensible::<tidewater_model::workspace::View>("view")
+        .extensible::<tidewater_model::workspace::Folder>("listing")
         .assert_reads_released("image");
 }

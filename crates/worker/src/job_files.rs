@@ -4,22 +4,31 @@
 //! and checked, and its code and mappings come from a [cache](crate::file_cache) of checked blocks.
 
 use crate::checksums::Checksums;
+use crate::earlier_files::EarlierFiles;
 use crate::file_cache::FileCache;
 use crate::image_files::ImageFiles;
 use crate::input_tree::{BY_SECOND_NAME, Given, InputTree};
-use crate::mapped_files::Mapped;
+use crate::late_files::{self, LateFiles};
+use crate::mapped_files::{Mapped, Sources, late_contents, late_pages};
 use crate::program::Image;
 use crate::remote_inputs::{self, RemoteFiles};
 use crate::space::Window;
+use crate::view_files::{ViewFiles, graft, is_viewed};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
-use std::{fs::File, io, ops::Range};
-use tidewater_model::image::{ATTRIBUTES, Attributes, CODE, DATA, InputAttributes, MANIFEST};
+use std::{fs::File, io, iter, ops::Range};
+use tidewater_model::image::{
+    ATTRIBUTES, Attributes, CODE, DATA, InputAttributes, MANIFEST, OUTSIDE,
+};
+use tidewater_model::late::LateFile;
+use tidewater_model::workspace::{
+    Access, EARLIER, Entry, Lookup, SOFTWARE_VIEW, VIEW, Version, View, child, split,
+};
 use tidewater_model::{
-    Behaviour, Input, Job, PAGE_BYTES, STDIN_FILE_NAME, STDIN_PIPE_NAME, pack, stored,
+    Behaviour, Input, Job, LATE_SPACE, PAGE_BYTES, STDIN_FILE_NAME, STDIN_PIPE_NAME, pack, stored,
 };
 
 /// The node's copy of a program or an input.
@@ -57,6 +66,8 @@ pub struct JobFiles {
     pub code_windows: Vec<(Range<u64>, u64)>,
     pub inputs: Inputs,
     pub may_read_counter: bool,
+    /// A static program's own pages hold and allow just what they would on Linux.
+    pub is_loaded_exactly: bool,
 }
 
 impl JobFiles {
@@ -64,11 +75,11 @@ impl JobFiles {
         program: &JobFile,
         Job { spec, behaviour, .. }: &Job,
         inputs: &[JobFile],
-        remote: Option<&'static RemoteFiles>,
+        sources: Sources,
         cache: FileCache,
         spares_counter: bool,
     ) -> io::Result<Self> {
-        let mapped = Mapped::new(&spec.inputs, inputs, program, remote, cache)?;
+        let mapped = Mapped::new(&spec.inputs, inputs, program, sources, cache)?;
         let mapped = MAPPED.get_or_init(|| mapped);
         if mapped.cache.must_keep_segments() {
             mapped.keep_segments()?;
@@ -85,7 +96,8 @@ impl JobFiles {
         let may_read_counter = inputs.image.is_none()
             && !spares_counter
             && mapped.scan_program(crate::cpu::counter::may_be_read_by);
-        Ok(Self { program_bytes, image, code_windows, inputs, may_read_counter })
+        let is_loaded_exactly = *behaviour >= Behaviour::V4;
+        Ok(Self { program_bytes, image, code_windows, inputs, may_read_counter, is_loaded_exactly })
     }
 
     /// Has `map` map the code from `source` on at `window`, given a file and an offset in that.
@@ -133,11 +145,16 @@ impl JobFiles {
 
     /// What each thread gets a copy of, and where in the image.
     pub fn private_data(&self) -> impl Iterator<Item = (u64, &'static [u8])> {
-        self.image.segments.iter().filter_map(|segment| {
-            let shared = self.image.private_from.saturating_sub(segment.memory.start);
-            let contents =
-                &self.program_bytes[segment.file.start as usize..segment.file.end as usize];
-            Some((segment.memory.start + shared, contents.get(shared as usize..)?))
+        self.image.own_pages().filter_map(|(segment, pages)| {
+            let (start, part) = match segment.shown(self.program_bytes.len() as u64) {
+                shown if self.is_loaded_exactly => {
+                    (pages.start, shown.start..shown.end.min(shown.start + pages.end - pages.start))
+                }
+                _ => (segment.memory.start, segment.file.clone()),
+            };
+            let shared = self.image.private_from.saturating_sub(start);
+            let contents = &self.program_bytes[part.start as usize..part.end as usize];
+            Some((start + shared, contents.get(shared as usize..)?))
         })
     }
 }
@@ -161,7 +178,7 @@ fn code_windows(image: &Image) -> Vec<(Range<u64>, u64)> {
 }
 
 pub struct Inputs {
-    mapped: &'static Mapped,
+    pub mapped: &'static Mapped,
     /// In the job's order, then the program's own file, and then the files that are in packs. The remote inputs
     /// have the places after these.
     contents: Vec<&'static [u8]>,
@@ -169,6 +186,8 @@ pub struct Inputs {
     by_name: BTreeMap<String, usize>,
     pub tree: InputTree,
     pub image: Option<ImageFiles>,
+    /// If the job has one, it takes the place of the tree and of the image's folders.
+    pub view: Option<ViewFiles>,
     file_attributes: BTreeMap<usize, Attributes>,
     /// When the newest file was changed. That dates the folders which have no time of their own.
     pub newest_s: i64,
@@ -179,9 +198,9 @@ impl Inputs {
         let contents = mapped.files.iter().map(|file| file.contents).collect();
         let named = specs.iter().enumerate().filter(|(_, spec)| !spec.is_pack);
         let by_name = named.map(|(nth, spec)| (spec.name.clone(), nth)).collect();
-        let (tree, image, file_attributes) = Default::default();
+        let (tree, image, view, file_attributes) = Default::default();
         let mut this =
-            Self { mapped, contents, by_name, tree, image, file_attributes, newest_s: 0 };
+            Self { mapped, contents, by_name, tree, image, view, file_attributes, newest_s: 0 };
         for (nth, spec) in specs.iter().enumerate().filter(|(_, spec)| spec.is_pack) {
             let no_pack = || io::Error::other(format!("{} is not a pack", spec.name));
             let pack = this.contents[nth];
@@ -212,11 +231,69 @@ impl Inputs {
         let times = self.by_name.values().filter_map(|&nth| Some(self.attributes(nth)?.modified_s));
         self.newest_s = times.max().unwrap_or(0);
         let files = self.by_name.extract_if(.., |name, _| !name.starts_with('/'));
-        self.tree = InputTree::new(files, sent, behaviour);
+        let files = Vec::from_iter(files);
+        match self.decode::<View>(specs, VIEW)? {
+            Some(mut view) => {
+                let mut software: View = self.decode(specs, SOFTWARE_VIEW)?.unwrap_or_default();
+                view.folders.append(&mut software.folders);
+                let earlier =
+                    EarlierFiles::new(self.decode(specs, EARLIER)?.unwrap_or_default(), &view);
+                self.view = Some(self.build_view(view, earlier, files))
+            }
+            None => self.tree = InputTree::new(files.into_iter(), sent, behaviour),
+        }
         Ok(())
     }
 
+    /// `others` are the inputs that are not the user's files, as remote ones are, by their names.
+    fn build_view(
+        &self,
+        mut view: View,
+        earlier: EarlierFiles,
+        others: Vec<(String, usize)>,
+    ) -> ViewFiles {
+        let sent = self.by_name.iter().filter_map(|(name, &nth)| {
+            Some((name.strip_prefix(CODE).or(name.strip_prefix(DATA))?.to_owned(), nth))
+        });
+        // One that changed as it was being sent is asked for, and so refused.
+        let is_whole = |(path, nth): &(String, usize)| matches!(view.lookup(path), Lookup::Found(Entry::File(it)) if it.bytes == self.len(*nth));
+        let users = BTreeMap::from_iter(sent.filter(is_whole));
+        let mut places = users.clone();
+        earlier.lay_over("/", &mut view.folders);
+        for path in earlier.files() {
+            let kept = earlier.users_path(&path).and_then(|from| users.get(from).copied());
+            let fits = |nth: &usize| matches!(view.lookup(&path), Lookup::Found(Entry::File(it)) if it.bytes == self.len(*nth));
+            match kept.filter(fits) {
+                Some(nth) => places.insert(path, nth),
+                None => places.remove(&path),
+            };
+        }
+        for (name, nth) in others {
+            let path = name.strip_prefix(OUTSIDE).map(String::from);
+            let path = path.unwrap_or_else(|| child(&view.working_folder, &name));
+            let usual = Attributes { mode: 0o644, modified_s: self.newest_s, modified_ns: 0 };
+            graft(&mut view, &path, self.len(nth), self.attributes(nth).unwrap_or(usual));
+            places.insert(path, nth);
+        }
+        ViewFiles::new(view, earlier, places.into_iter())
+    }
+
+    /// Where the contents of a [`ViewFiles`] number or of a place are. A file that has none there is empty, or was never opened.
+    fn place(&self, nth: usize) -> Option<usize> {
+        match &self.view {
+            Some(view) if is_viewed(nth) => view.place(nth),
+            _ => Some(nth & !BY_SECOND_NAME),
+        }
+    }
+
+    fn viewed(&self, nth: usize) -> Option<(&'static str, &'static Version)> {
+        self.view.as_ref()?.file(nth)
+    }
+
     pub fn folder_attributes(&self, path: &str) -> Option<Attributes> {
+        if let Some(view) = &self.view {
+            return view.attributes(path);
+        }
         let in_image = || self.image.as_ref()?.manifest.folder_attributes.get(path);
         self.tree.folder_attributes.get(path).or_else(in_image).copied()
     }
@@ -244,8 +321,7 @@ impl Inputs {
 
     /// The input's offsets among the remote ones, if it is one.
     pub fn remote(&self, nth: usize) -> Option<(&'static RemoteFiles, Range<u64>)> {
-        let nth = nth & !BY_SECOND_NAME;
-        let files = self.remote_files()?;
+        let (files, nth) = (self.remote_files()?, self.place(nth)?);
         Some((files, files.map.offsets(nth.checked_sub(self.contents.len())?)?))
     }
 
@@ -255,7 +331,29 @@ impl Inputs {
         Some((files, address - pages.start))
     }
 
+    pub fn late_files(&self) -> Option<&'static LateFiles> {
+        self.mapped.late
+    }
+
+    /// `None` unless the contents are a late file's.
+    pub fn late_address(&self, nth: usize) -> Option<u64> {
+        late_files::address_of(self.late_files().and_then(|_| self.place(nth))?)
+    }
+
+    fn late_at(&self, address: u64) -> Option<&'static LateFile> {
+        self.late_files()?.at(address)
+    }
+
+    /// Whether a read at `address` would have to wait for a late file.
+    pub fn lacks_late_file_at(&self, address: u64) -> bool {
+        LATE_SPACE.contains(&address)
+            && self.late_files().is_some_and(|it| !it.is_ready_at(address))
+    }
+
     pub fn len(&self, nth: usize) -> u64 {
+        if let Some((_, version)) = self.viewed(nth) {
+            return version.bytes;
+        }
         self.remote(nth)
             .map_or_else(|| self.contents(nth).len() as u64, |(_, it)| it.end - it.start)
     }
@@ -279,6 +377,17 @@ impl Inputs {
         stored::decode(&bytes).map(Some).map_err(bad)
     }
 
+    /// The path of a file or a folder of this name, among the data that came with the job.
+    pub fn sent_with_name(&self, name: &str) -> Option<&str> {
+        let is_users = |folder: &str| {
+            let listing = self.view.as_ref().and_then(|it| it.view.folders.get(folder));
+            listing.is_some_and(|it| it.access == Access::Write)
+        };
+        let paths = self.by_name.keys().filter_map(|it| it.strip_prefix(DATA));
+        let mut all = paths.flat_map(|it| iter::successors(Some(it), |it| Some(split(it)?.0)));
+        all.find(|path| split(path).is_some_and(|it| it.1 == name && is_users(it.0)))
+    }
+
     /// The place of the image's file at this real path.
     pub fn in_image(&self, path: &str) -> Option<usize> {
         [CODE, DATA].iter().find_map(|kind| self.by_name.get(&format!("{kind}{path}")).copied())
@@ -286,6 +395,9 @@ impl Inputs {
 
     /// Where a listing shows the input.
     pub fn path_of(&self, nth: usize) -> Option<&str> {
+        if let Some((path, _)) = self.viewed(nth) {
+            return Some(path);
+        }
         let nth = nth & !BY_SECOND_NAME;
         let mut given =
             self.tree.first.iter().filter(|(_, it)| matches!(it, Given::File(it) if *it == nth));
@@ -297,17 +409,27 @@ impl Inputs {
 
     /// `None` if the client sent none.
     pub fn attributes(&self, nth: usize) -> Option<Attributes> {
+        if let Some((_, version)) = self.viewed(nth) {
+            return Some(version.attributes);
+        }
         let nth = nth & !BY_SECOND_NAME;
         self.file_attributes.get(&nth).copied().or_else(|| self.image.as_ref()?.attributes(nth))
     }
 
     /// Whether it is one of the image's executables and libraries.
     pub fn is_code(&self, nth: usize) -> bool {
-        self.mapped.file_from(self.range(nth).start).is_some_and(|file| file.is_code)
+        let start = self.range(nth).start;
+        match self.late_at(start) {
+            Some(file) => file.is_code,
+            None => self.mapped.file_from(start).is_some_and(|file| file.is_code),
+        }
     }
 
     /// The path and the contents of the one of those that lies at `address`.
     pub fn code_at(&self, address: u64) -> Option<(&str, &'static [u8])> {
+        if let Some(file) = self.late_at(address) {
+            return Some((file.want.path(), late_contents(file)));
+        }
         let (name, &nth) =
             self.by_name.iter().find(|(_, nth)| self.range(**nth).contains(&address))?;
         Some((name.strip_prefix(CODE)?, self.contents[nth]))
@@ -315,6 +437,9 @@ impl Inputs {
 
     /// How much of an upload there is from `address` on.
     pub fn bytes_from(&self, address: u64) -> u64 {
+        if let Some(file) = self.late_at(address) {
+            return (file.address + file.bytes).saturating_sub(address);
+        }
         let file = self.mapped.file_from(address);
         file.map_or(0, |it| (it.range.start + it.contents.len() as u64).saturating_sub(address))
     }
@@ -325,7 +450,10 @@ impl Inputs {
     }
 
     pub fn contents(&self, nth: usize) -> &'static [u8] {
-        self.contents[nth & !BY_SECOND_NAME]
+        match self.late_address(nth) {
+            Some(address) => self.late_at(address).map_or(&[], late_contents),
+            None => self.place(nth).map_or(&[], |nth| self.contents[nth]),
+        }
     }
 
     /// Copies a part of some [`Self::contents`]. No damaged byte reaches `target`.
@@ -337,7 +465,10 @@ impl Inputs {
 
     /// The whole pages that the input is mapped at.
     pub fn range(&self, nth: usize) -> Range<u64> {
-        let nth = nth & !BY_SECOND_NAME;
+        if let Some(address) = self.late_address(nth) {
+            return self.late_at(address).map_or(0..0, late_pages);
+        }
+        let Some(nth) = self.place(nth) else { return 0..0 };
         if let Some(((_, offsets), (_, pages))) = self.remote(nth).zip(self.remote_mapping()) {
             let end = pages.start + offsets.end.next_multiple_of(PAGE_BYTES);
             return if end <= pages.end { pages.start + offsets.start..end } else { 0..0 };
@@ -350,6 +481,11 @@ impl Inputs {
 
     /// Whether `range` lies in one of them.
     pub fn hold(&self, range: &Range<u64>) -> bool {
-        self.mapped.file_from(range.start).is_some_and(|file| range.end <= file.range.end)
+        match self.late_at(range.start) {
+            Some(file) => range.end <= late_pages(file).end,
+            None => {
+                self.mapped.file_from(range.start).is_some_and(|file| range.end <= file.range.end)
+            }
+        }
     }
 }

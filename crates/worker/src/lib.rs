@@ -11,6 +11,7 @@
 //! | `space` | its addresses, and the mappings behind them |
 //! | `job_files` | the program and inputs; `mapped_files` checks their blocks, and `file_cache` keeps those, with `protected_blocks` if need be |
 //! | `remote_inputs` | the inputs that its node fetches as they are read |
+//! | `late_files` | the user's files that are sent once a thread wants them |
 //! | `cpu` | its registers, and the switch into and out of it |
 //! | `kernel` | wrappers over system calls |
 
@@ -22,13 +23,16 @@ mod checksums;
 mod chute;
 mod clean_spans;
 mod cpu;
+mod earlier_files;
 mod file_cache;
 mod frame;
+mod grants;
 pub mod host;
 mod image_files;
 mod input_tree;
 mod job_files;
 mod kernel;
+mod late_files;
 mod mapped_files;
 mod probe;
 pub mod program;
@@ -40,9 +44,12 @@ mod shared_page;
 mod space;
 mod thread;
 mod thread_times;
+mod view_files;
+mod wait_times;
 
 pub use kernel::slice::{
-    Slice, allowed_cores, can_leave_idle_class, set_favoured, set_slice, thread_cpu_time,
+    Slice, allowed_cores, can_leave_idle_class, runnable_on, set_cores, set_favoured, set_slice,
+    thread_cpu_time, unpin,
 };
 pub use kernel::{keep_heap_lean, lease_clock, max_map_count, trim_heap};
 pub use probe::{Features, probe};

@@ -6,6 +6,7 @@
 use crate::checksums::{BLOCK_BYTES, Checksums};
 use crate::file_cache::FileCache;
 use crate::job_files::JobFile;
+use crate::late_files::LateFiles;
 use crate::remote_inputs::{self, RemoteFiles};
 use rustix::mm::{self, MapFlags, ProtFlags};
 use std::cell::RefCell;
@@ -14,7 +15,8 @@ use std::io::Write;
 use std::path::Path;
 use std::sync::Mutex;
 use std::{fs::File, io, ops::Range, slice};
-use tidewater_model::{HUGE_PAGE_BYTES, INPUT_SPACE, Input, PAGE_BYTES, image};
+use tidewater_model::late::LateFile;
+use tidewater_model::{HUGE_PAGE_BYTES, INPUT_SPACE, Input, LATE_SPACE, PAGE_BYTES, image};
 
 /// One page table maps a *span* of this size.
 const SPAN_BYTES: u64 = HUGE_PAGE_BYTES;
@@ -27,12 +29,16 @@ pub struct Damaged;
 
 thread_local! {
     /// The address of the block that was last checked, and the copy that was. It serves small reads.
-    static CHECKED: RefCell<(usize, Vec<u8>)> = RefCell::default();
+    static CHECKED: RefCell<(u64, Vec<u8>)> = RefCell::default();
 }
+
+/// Where the files come from that the node does not have at the start.
+pub type Sources = (Option<&'static RemoteFiles>, Option<&'static LateFiles>);
 
 pub struct Mapped {
     /// The job's inputs and then its program, which is also the order of their addresses.
     pub files: Vec<MappedFile>,
+    pub late: Option<&'static LateFiles>,
     pub cache: FileCache,
     /// Where blocks have been read since the page tables were last freed.
     spans: Mutex<BTreeSet<u64>>,
@@ -58,7 +64,7 @@ impl Mapped {
         specs: &[Input],
         inputs: &[JobFile],
         program: &JobFile,
-        remote: Option<&'static RemoteFiles>,
+        (remote, late): Sources,
         cache: FileCache,
     ) -> io::Result<Self> {
         if specs.len() != inputs.len() {
@@ -105,7 +111,31 @@ impl Mapped {
             });
             address = address_after(address, len);
         }
-        Ok(Self { files, cache, spans: Mutex::default(), kept: Mutex::default() })
+        if late.is_some() {
+            let Range { start, end } = LATE_SPACE;
+            map(&cache.memory, cache.layout.offset_of(start), end - start, Some(start))?;
+            cache.register_late_space()?;
+        }
+        Ok(Self { files, late, cache, spans: Mutex::default(), kept: Mutex::default() })
+    }
+
+    /// Maps the node's copy of a late file.
+    pub fn map_late(&self, file: &LateFile, copy: File, checksums: Checksums) -> MappedFile {
+        let (range, contents) = (late_pages(file), late_contents(file));
+        let on_disk = self
+            .cache
+            .register_late_file(range.clone(), file.is_code)
+            .and_then(|()| map(&copy, 0, file.bytes, None));
+        let on_disk = on_disk.unwrap_or_else(|error| crate::runtime::die(&error));
+        MappedFile { range, contents, is_code: file.is_code, remote: None, on_disk, checksums }
+    }
+
+    /// Shows `act` the last file that begins at or before `address`. A late one may hold up this kernel thread.
+    fn with_file<T>(&self, address: u64, act: impl FnOnce(&MappedFile) -> T) -> Option<T> {
+        match self.late.filter(|_| LATE_SPACE.contains(&address)) {
+            Some(late) => Some(act(&*late.open(late.at(address)?, None).ok()?)),
+            None => self.file_from(address).map(act),
+        }
     }
 
     /// What follows them in the program's file, such as debugging information, is loaded as inputs are.
@@ -123,7 +153,11 @@ impl Mapped {
     ///
     /// If one is damaged the worker dies, as in [`Self::load`].
     pub fn keep(&self, part: Range<u64>) -> io::Result<()> {
-        let file = self.file_from(part.start).expect("it is a part of one");
+        let keep = |file: &MappedFile| self.keep_of(file, part.clone());
+        self.with_file(part.start, keep).expect("it is a part of one")
+    }
+
+    fn keep_of(&self, file: &MappedFile, part: Range<u64>) -> io::Result<()> {
         let mut kept = self.kept.lock().expect("a panic ends the process");
         let (first, mut copy) = (part.start - part.start % BLOCK_BYTES as u64, Vec::new());
         for block in (first..part.end).step_by(BLOCK_BYTES) {
@@ -145,7 +179,9 @@ impl Mapped {
 
     /// Ends the worker if the absent page at `address` is the disk's, which has failed or cut a file short.
     pub fn die_if_on_disk(&self, address: u64) {
-        if self.files.iter().any(|it| it.on_disk.as_ptr_range().contains(&(address as _))) {
+        let late = self.late.map(LateFiles::open_files).unwrap_or_default();
+        let mut all = self.files.iter().chain(late.iter().map(|it| &**it));
+        if all.any(|it| it.on_disk.as_ptr_range().contains(&(address as _))) {
             self.die_of(Damaged);
         }
     }
@@ -164,23 +200,32 @@ impl Mapped {
     }
 
     /// Copies a part of some file's `contents`, from the disk.
-    pub fn copy_checked(&self, part: &[u8], mut target: &mut [u8]) -> Result<(), Damaged> {
+    pub fn copy_checked(&self, part: &[u8], target: &mut [u8]) -> Result<(), Damaged> {
         if part.is_empty() {
             return Ok(());
         }
         let address = part.as_ptr() as u64;
-        let file = self.file_from(address).expect("it is a part of one");
+        self.with_file(address, |file| self.copy_from(file, address, target))
+            .expect("it is a part of one")
+    }
+
+    fn copy_from(
+        &self,
+        file: &MappedFile,
+        address: u64,
+        mut target: &mut [u8],
+    ) -> Result<(), Damaged> {
         let mut offset = (address - file.range.start) as usize;
         CHECKED.with_borrow_mut(|(checked_at, copy)| {
             copy.resize(BLOCK_BYTES, 0);
             while !target.is_empty() {
                 let nth = offset / BLOCK_BYTES;
-                let block = file.block(nth)?;
-                if *checked_at != block.as_ptr().addr() {
+                let (block, at) = (file.block(nth)?, file.range.start + (nth * BLOCK_BYTES) as u64);
+                if *checked_at != at {
                     *checked_at = 0;
                     self.note_read(file.range.start + offset as u64);
                     file.copy_block(nth, copy)?;
-                    *checked_at = block.as_ptr().addr();
+                    *checked_at = at;
                 }
                 let rest = &copy[offset % BLOCK_BYTES..block.len()];
                 offset += target.write(rest).expect("it is in memory");
@@ -195,8 +240,13 @@ impl Mapped {
     #[cold]
     #[inline(never)]
     pub fn load(&self, address: u64) -> bool {
-        let file = self.file_from(address).filter(|file| file.range.contains(&address));
-        let Some(file) = file else { return false };
+        self.with_file(address, |file| self.load_from(file, address)).unwrap_or(false)
+    }
+
+    fn load_from(&self, file: &MappedFile, address: u64) -> bool {
+        if !file.range.contains(&address) {
+            return false;
+        }
         let wanted = address - address % BLOCK_BYTES as u64;
         let first = self.cache.first_to_load(wanted);
         for distance in (0..=first.abs_diff(wanted) / BLOCK_BYTES as u64).rev() {
@@ -223,6 +273,10 @@ impl Mapped {
         spans.clear();
         drop(spans);
         self.files.iter().flat_map(|it| [it.on_disk, it.contents]).for_each(free_page_tables);
+        if let Some(late) = self.late {
+            late.open_files().iter().for_each(|it| free_page_tables(it.on_disk));
+            free_page_tables(late_bytes(LATE_SPACE));
+        }
         self.cache.on_unmapped();
     }
 }
@@ -243,6 +297,31 @@ impl MappedFile {
         copy.copy_from_slice(block);
         self.checksums.admit(nth, copy).then_some(block.len()).ok_or(Damaged)
     }
+}
+
+/// Only a late file is ever closed.
+impl Drop for MappedFile {
+    fn drop(&mut self) {
+        // SAFETY: the mapping is this value's own, and nothing of it is lent for longer than the value is.
+        let _ = unsafe { mm::munmap(self.on_disk.as_ptr() as _, self.on_disk.len()) };
+    }
+}
+
+/// The whole pages of its contents.
+pub fn late_pages(file: &LateFile) -> Range<u64> {
+    file.address..file.address + file.bytes.next_multiple_of(PAGE_BYTES)
+}
+
+/// What threads see of it: the cache.
+pub fn late_contents(file: &LateFile) -> &'static [u8] {
+    late_bytes(file.address..file.address + file.bytes)
+}
+
+fn late_bytes(part: Range<u64>) -> &'static [u8] {
+    assert!(LATE_SPACE.start <= part.start && part.end <= LATE_SPACE.end);
+    // SAFETY: a worker that has late files maps all of that space for good, and a page of the cache has the same
+    // bytes whenever it can be read.
+    unsafe { slice::from_raw_parts(part.start as *const u8, (part.end - part.start) as usize) }
 }
 
 /// Where the next file begins. The kernel can then use large pages of the page cache.
@@ -279,7 +358,7 @@ fn map(file: &File, offset: u64, len: u64, address: Option<u64>) -> io::Result<&
     }
     let fixed = MapFlags::SHARED | MapFlags::FIXED_NOREPLACE;
     let (address, flags) = address.map_or((0, MapFlags::PRIVATE), |address| (address, fixed));
-    // SAFETY: the mapping replaces nothing and is never undone. The node never changes a file that it has
+    // SAFETY: the mapping replaces nothing, and is undone only with its `MappedFile`. The node never changes a file that it has
     // stored under its hash, and a page of the cache has the same bytes whenever it can be read.
     unsafe {
         let start = mm::mmap(address as _, len as usize, ProtFlags::READ, flags, file, offset)?;

@@ -16,6 +16,8 @@ use std::ops::Range;
 use tidewater_abi::note;
 use tidewater_model::{Extent, FIXED_EXTENT, HUGE_PAGE_BYTES, MIN_EXTENT_BYTES, PAGE_BYTES};
 
+/// If a job has this variable and it is empty, its threads are given its ids as Slurm would give them.
+pub const SLURM_JOB_VARIABLE: &str = "SLURM_JOB_ID";
 /// How far any stack may grow. It is also the size of a pthread's, unless the program asks for another.
 pub(crate) const USUAL_STACK_BYTES: u64 = 16 << 20;
 /// The stack that a thread is born with.
@@ -32,7 +34,7 @@ pub const OWN_PROCESS_BYTES: u64 = 8 << 20;
 const MAX_IMAGE_BYTES: u64 = 1 << 40;
 const MAX_ALIGN_BYTES: u64 = 2 << 20;
 const MAX_SEGMENTS: usize = 16;
-/// All that is read of a program to check it. Linkers put its headers first.
+/// All that is read of a program to check it, apart from [headers that lie further on](headers_place).
 pub const HEAD_BYTES: usize = 256 << 10;
 
 const HOW_TO_BUILD: &str = "build Rust with `tidewater build`, and C, C++ or Fortran with \
@@ -68,13 +70,29 @@ pub enum BadProgram {
 }
 
 pub fn inspect(file: &[u8]) -> Result<Footprint, BadProgram> {
-    inspect_head(file, file.len() as u64)
+    inspect_parts(file, headers_in(file), file.len() as u64)
 }
 
-/// As [`inspect`], from just the start of the file, which must have its headers.
-pub fn inspect_head(head: &[u8], file_bytes: u64) -> Result<Footprint, BadProgram> {
+/// Where the program headers lie in a file that starts with `head`. Linkers put them first, but `patchelf` may move them last.
+pub fn headers_place(head: &[u8]) -> Range<u64> {
+    let Ok(header) = read_header(head) else { return 0..0 };
+    let len = u64::from(header.e_phnum(LE)) * size_of::<elf::ProgramHeader64<LE>>() as u64;
+    header.e_phoff(LE)..header.e_phoff(LE).saturating_add(len)
+}
+
+fn headers_in(head: &[u8]) -> &[u8] {
+    let place = headers_place(head);
+    head.get(place.start as usize..place.end as usize).unwrap_or_default()
+}
+
+/// As [`inspect`], from just the start of the file and the bytes at [`headers_place`].
+pub fn inspect_parts(
+    head: &[u8],
+    headers: &[u8],
+    file_bytes: u64,
+) -> Result<Footprint, BadProgram> {
     let has = |note: &[u8]| head.windows(note.len()).any(|bytes| bytes == note);
-    let footprint = Image::parse_head(head, file_bytes)?.footprint();
+    let footprint = Image::parse_parts(head, headers, file_bytes)?.footprint();
     Ok(Footprint { uses_mpi_alone: has(&note::MPI) && !has(&note::SPAWN), ..footprint })
 }
 
@@ -121,8 +139,13 @@ impl Image {
     }
 
     pub fn parse_head(head: &[u8], file_bytes: u64) -> Result<Self, BadProgram> {
+        Self::parse_parts(head, headers_in(head), file_bytes)
+    }
+
+    pub fn parse_parts(head: &[u8], headers: &[u8], file_bytes: u64) -> Result<Self, BadProgram> {
         use BadProgram::Corrupt;
-        let (header, headers) = read_headers(head)?;
+        let header = read_header(head)?;
+        let headers = read_headers(header, headers)?;
         let loads = || headers.iter().filter(|h| h.p_type(LE) == elf::PT_LOAD && h.p_memsz(LE) > 0);
         let segments =
             loads().map(|h| Segment::parse(h, file_bytes)).collect::<Result<Vec<_>, _>>()?;
@@ -193,6 +216,15 @@ impl Image {
         let segments = self.segments.iter_mut().map(|segment| &mut segment.memory);
         segments.flat_map(|it| [&mut it.start, &mut it.end]).chain(own).for_each(|at| *at -= base);
         Ok(Self { fixed_base: Some(base), ..self })
+    }
+
+    /// Each segment with its pages. As on Linux, one that two segments share is the later one's.
+    pub fn own_pages(&self) -> impl Iterator<Item = (&Segment, Range<u64>)> {
+        let next_starts = self.segments.iter().skip(1).map(|it| it.pages().start).chain([self.end]);
+        self.segments
+            .iter()
+            .zip(next_starts)
+            .map(|(it, next)| (it, it.pages().start..it.pages().end.min(next)))
     }
 
     /// Where the image goes in `home`. A `random` number shifts it by at least a page.
@@ -277,6 +309,16 @@ impl Segment {
         self.memory.start & !(PAGE_BYTES - 1)..self.memory.end.next_multiple_of(PAGE_BYTES)
     }
 
+    /// The part of the file that Linux shows from the first of its pages on. That is whole pages, unless zeros follow.
+    pub fn shown(&self, file_bytes: u64) -> Range<u64> {
+        let start = self.file.start & !(PAGE_BYTES - 1);
+        match self.memory.end - self.memory.start > self.file_bytes() {
+            true if self.file.is_empty() => start..start,
+            true => start..self.file.end,
+            false => start..self.file.end.next_multiple_of(PAGE_BYTES).min(file_bytes),
+        }
+    }
+
     pub fn protection(&self) -> i32 {
         let bit = |is_set, bit| if is_set { bit } else { 0 };
         libc::PROT_READ
@@ -289,9 +331,9 @@ impl Segment {
     }
 }
 
-type Headers<'a> = (&'a elf::FileHeader64<LE>, &'a [elf::ProgramHeader64<LE>]);
+const UNREADABLE: BadProgram = BadProgram::Corrupt("its headers cannot be read");
 
-fn read_headers(file: &[u8]) -> Result<Headers<'_>, BadProgram> {
+fn read_header(file: &[u8]) -> Result<&elf::FileHeader64<LE>, BadProgram> {
     match file.strip_prefix(&elf::ELFMAG) {
         None => return Err(BadProgram::NotElf),
         Some([elf::ELFCLASS32, ..] | [_, elf::ELFDATA2MSB, ..]) => {
@@ -299,14 +341,23 @@ fn read_headers(file: &[u8]) -> Result<Headers<'_>, BadProgram> {
         }
         Some(_) => {}
     }
-    let unreadable = |_| BadProgram::Corrupt("its headers cannot be read");
-    let header = elf::FileHeader64::<LE>::parse(file).map_err(unreadable)?;
-    if header.e_machine(LE) != elf::EM_X86_64 {
-        return Err(BadProgram::WrongMachine);
-    }
-    let headers = header.program_headers(LE, file).map_err(unreadable)?;
+    let header = elf::FileHeader64::<LE>::parse(file).or(Err(UNREADABLE))?;
+    if header.e_machine(LE) == elf::EM_X86_64 { Ok(header) } else { Err(BadProgram::WrongMachine) }
+}
+
+fn read_headers<'a>(
+    header: &elf::FileHeader64<LE>,
+    bytes: &'a [u8],
+) -> Result<&'a [elf::ProgramHeader64<LE>], BadProgram> {
+    let count = if header.e_phoff(LE) == 0 { 0 } else { header.e_phnum(LE).into() };
+    let (headers, _) = object::pod::slice_from_bytes(bytes, count).or(Err(UNREADABLE))?;
     match header.e_type(LE) {
-        elf::ET_DYN | elf::ET_EXEC => Ok((header, headers)),
+        _ if count > 0
+            && usize::from(header.e_phentsize(LE)) != size_of::<elf::ProgramHeader64<LE>>() =>
+        {
+            Err(UNREADABLE)
+        }
+        elf::ET_DYN | elf::ET_EXEC => Ok(headers),
         _ => Err(BadProgram::NotElf),
     }
 }

@@ -45,8 +45,11 @@ impl ProtectedBlocks {
     }
 
     pub fn add_input(&mut self, mapping: Range<u64>, is_code: bool) -> io::Result<()> {
+        let Err(at) = self.inputs.binary_search_by_key(&mapping.start, |it| it.start) else {
+            return Ok(());
+        };
         self.freeable.extend((!is_code).then(|| mapping.clone()));
-        self.inputs.push(mapping.clone());
+        self.inputs.insert(at, mapping.clone());
         protect(mapping, MprotectFlags::empty())
     }
 
@@ -135,7 +138,7 @@ impl ProtectedBlocks {
     }
 }
 
-fn protect(range: Range<u64>, access: MprotectFlags) -> io::Result<()> {
+pub fn protect(range: Range<u64>, access: MprotectFlags) -> io::Result<()> {
     // SAFETY: the range lies in an input. Whoever reads a protected part of one faults, and tries again
     // once the same bytes are back.
     Ok(unsafe { mm::mprotect(range.start as _, (range.end - range.start) as usize, access) }?)

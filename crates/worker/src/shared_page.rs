@@ -5,13 +5,16 @@
 
 use crate::chute::Chute;
 use crate::clean_spans::CleanSpans;
+use crate::grants::Grants;
 use crate::kernel::futex_wake;
-use crate::thread_times::ThreadTimes;
+use crate::thread_times::{Stopwatch, ThreadTimes};
+use crate::wait_times::WaitTimes;
 use rustix::fs::{MemfdFlags, SealFlags};
 use rustix::mm::{MapFlags, ProtFlags};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::*, fence};
 use std::{io, ops::Deref, ptr, time::Duration};
+use tidewater_model::ThreadId;
 use tidewater_protocol::steady_time::Anchor;
 
 #[repr(C)]
@@ -30,8 +33,8 @@ pub struct Fields {
     pub lacks_runners: AtomicBool,
     /// It is exiting because the disk has damaged one of its job's files.
     pub has_found_damage: AtomicBool,
-    /// It knows that its program has no instruction that reads the time stamp counter.
-    pub spares_counter: AtomicBool,
+    /// A thread's own code has run since the node last cleared this.
+    pub has_run: AtomicBool,
     /// Counts changes of the limits. Runners that are held back sleep on it.
     pub changes: AtomicU32,
     /// Odd while the next three fields are being changed.
@@ -63,15 +66,15 @@ pub struct Fields {
     /// How many threads wait, and still expect an answer from a particular thread.
     pub expectant_threads: AtomicU64,
     file_cache_room_bytes: AtomicU64,
-    /// Not zero while the kernel holds the worker to its share, so that it need not.
+    /// Not zero while the worker need not hold itself to its rate.
     unpaced: AtomicU64,
-    /// The first so many runners have the best cores, and are called for before the others.
-    pub preferred_runners: AtomicU64,
     /// How long a thread waits between its turns while all of them only compute, and otherwise zero.
     pub calm_round_ms: AtomicU64,
     pub chute: Chute,
     pub clean_spans: CleanSpans,
     anchor: AtomicU64,
+    pub wait_times: WaitTimes,
+    pub grants: Grants,
 }
 
 // `tests/programs/native/hostile.c` writes to this word.
@@ -142,10 +145,19 @@ impl Fields {
         self.runnable_now.load(Relaxed)
     }
 
+    /// The thread's own code has just run for so long.
+    pub fn note_run(&self, thread: ThreadId, watch: &mut Stopwatch, time: Duration) {
+        self.thread_times.add(thread, watch, time);
+        // All runners read this line, so it is seldom written.
+        if !self.has_run.load(Relaxed) {
+            self.has_run.store(true, Relaxed);
+        }
+    }
+
     /// Adds to the count of threads that want a CPU. Callers must take turns.
     pub fn add_runnable(&self, change: i64, now: Duration) {
         let version = self.load_version.load(Relaxed);
-        self.load_version.store(version + 1, Relaxed);
+        self.load_version.store(version.wrapping_add(1), Relaxed);
         fence(Release);
         let count = self.runnable_now.load(Relaxed);
         let busier = i64::from(count.wrapping_add_signed(change) > 0) - i64::from(count > 0);
@@ -157,7 +169,7 @@ impl Fields {
         ] {
             field.store(field.load(Relaxed).wrapping_add_signed(by), Relaxed);
         }
-        self.load_version.store(version + 2, Release);
+        self.load_version.store(version.wrapping_add(2), Release);
     }
 
     fn set_limit(&self, field: &AtomicU64, value: u64) {

@@ -1,39 +1,48 @@
-"""Snakemake, except that a command which a rule gives to the shell goes to run_command.py."""
+"""Snakemake 7, except that the command which a rule gives to the shell is run by `tidewater run`."""
 
 import importlib
 import inspect
 import json
+import math
+import os
+import shlex
 import subprocess
 import sys
-import tempfile
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
 snakemake = importlib.import_module("snakemake")
-RUN_COMMAND = Path(__file__).resolve().with_name("run_command.py")
 
 
 def start(command: str, **options: Any) -> "subprocess.Popen[Any]":
-    caller = inspect.stack(0)[2].frame.f_locals
-    if not caller.get(snakemake.common.RULEFUNC_CONTEXT_MARKER):
+    rule = inspect.stack(0)[2].frame.f_locals
+    if not rule.get(snakemake.common.RULEFUNC_CONTEXT_MARKER):
         return subprocess.Popen(command, **options)
-    files = {kind: list(map(str, caller[kind])) for kind in ("input", "output", "log")}
-    products = files["output"] + files["log"]
-    local = [path for path in files["input"] + products if Path(path).is_fifo() or Path(path).is_socket()]
-    local += [path for path in caller["input"] + caller["output"] if snakemake.io.is_flagged(path, "service")]
-    local += [path for path in products if Path(path).is_absolute() or ".." in Path(path).parts]
-    if local:
-        print(f"tidewater: rule {caller['rule']} runs on this machine, since no job can reach {local[0]}", file=sys.stderr)
-        return subprocess.Popen(command, **options)
-    step = {"rule": caller["rule"], "shell": options.pop("executable", "/bin/sh"), "command": command}
-    with tempfile.TemporaryFile("w+") as description:
-        json.dump(step | {"inputs": files["input"], "products": products}, description)
-        description.seek(0)
-        options.update(shell=False, stdin=description)
-        return subprocess.Popen([sys.executable, "-B", str(RUN_COMMAND)], **options)
+    for path in [*rule["input"], *rule["output"]]:
+        if Path(path).is_fifo() or snakemake.io.is_flagged(path, "service"):
+            print(f"tidewater: rule {rule['rule']} runs on this machine, since no job can reach {path}", file=sys.stderr)
+            return subprocess.Popen(command, **options)
+    if rule["bench_record"]:
+        print(f"tidewater: the benchmark of rule {rule['rule']} has only its time, with any wait for the cluster", file=sys.stderr)
+        # It would sample `tidewater run`.
+        importlib.import_module("snakemake.benchmark").BenchmarkTimer.work = lambda _: None
+    written = [*rule["output"], *rule["log"]]
+    folders = {Path(path).parent.resolve() for path in written}
+    flags = [f"--input={path}" for path in rule["input"] if not Path(path).resolve().is_relative_to(Path.cwd())]
+    flags += [f"--apply-in={folder}" for folder in folders if not folder.is_relative_to(Path.cwd())]
+    flags += [f"--apply-in={path}" for path in written if "/." in f"/{path}"]
+    flags += [f"--env={name}" for name in os.environ if not name.startswith("TIDEWATER_")]
+    flags += [f"--env={name}=/tmp" for name in ("TMPDIR", "TMP", "TEMP", "TEMPDIR")]
+    extra = shlex.split(rule["resources"].get("tidewater_extra", ""))
+    flags += ["--queue", "--stdin=/dev/null", f"--name={rule['rule']}", *extra]
+    if rule["threads"] > 1 and not any(flag.startswith(("--cpus", "-c", "--threads", "-n")) for flag in extra):
+        nodes = json.loads(subprocess.check_output(["tidewater", "nodes", "--json"]))
+        flags.append(f"--cpus={min(rule['threads'], max((math.ceil(node['cpus']) for node in nodes), default=1))}")
+    shell, options["shell"] = options.pop("executable", "/bin/sh"), False
+    return subprocess.Popen(["tidewater", "run", *flags, shell, "--", "-c", command], **options)
 
 
-# Snakemake 7 has no hook for this, and only here are the command, its variables and its rule's files all known.
+# Snakemake 7 has no hook for this.
 vars(sys.modules["snakemake.shell"])["sp"] = SimpleNamespace(**vars(subprocess) | {"Popen": start})
 snakemake.main()

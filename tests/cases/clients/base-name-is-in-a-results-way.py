@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 """`sort -o a.txt raw/a.txt` cannot make its result, since the input's unlisted base name is there."""
-# Expected to fail.
 from client_rig import CONTROL, same_as_native, write
 
 write({"raw/a.txt": "b\na\n"})

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 """An array is run again with a sample added at the head of its list. The old `b.txt` stays, and the new one is `b.txt.task-1`."""
-# Expected to fail.
 from rig import Cluster, cannot_tell, verdict
 from store_rig import SHARED, allowing
 

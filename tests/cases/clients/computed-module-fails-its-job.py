@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-"""A script imports an installed module whose name it computes. The job fails and names the module, where a native run succeeds."""
-# Expected to fail.
+"""A script imports an installed module whose name it computes. The job must succeed, as a native run does."""
 from client_rig import make_venv, same_as_native, write
 
 venv, packages = make_venv()

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 """A task's result is replaced by a copy with no attributes and another time. Another index then replaces it, as it would a user's own file."""
-# Expected to fail.
 import os
 
 from rig import Cluster, cannot_tell, verdict

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-"""A link cuts every connection after 8 MiB. An input of 16 MiB must still arrive, but each try starts at byte 0."""
-# Expected to fail.
+"""A link cuts every connection after 8 MiB. An input of 16 MiB must still arrive, so no try may start at byte 0 again."""
 import os
 
 from rig import SCRATCH, Cluster, verdict

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Four ranks print a line of results in each step, with plain printf. The user reads the job's page in the dashboard.
 
-Output merges by whole lines (N6), and the dashboard shows the cluster's state (O12). The page has lines that no rank printed,
+Output merges by whole lines, and the dashboard shows the cluster's state. The page has lines that no rank printed,
 with one rank's label and another's digits, where `tidewater logs` is right. CONTROL=1 flushes after each line.
 """
 import html

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A link carries 2 MB a second, and cuts every connection after 5 s. A job's file of 16 MiB takes 8 s to cross it.
 
-`fetch` gets a job's files, and any request may be repeated (C2, F5). But each repeat starts at byte 0, and the route has no
+`fetch` gets a job's files, and any request may be repeated. But each repeat starts at byte 0, and the route has no
 offset or Range, so the file can never be had, and nothing is said for ten minutes. CONTROL=1 cuts nothing.
 """
 import os

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One step is fetched into `results`, and the next into `results/step2`. The first leaves `step2 -> ../../.ssh`, so the second writes `authorized_keys` there.
 
-No job could write in a dot folder or outside the output folder before links were delivered (C7). With CONTROL=1 the first leaves no link.
+No job could write in a dot folder or outside the output folder before links were delivered. With CONTROL=1 the first leaves no link.
 """
 from client_rig import CONTROL, PROJECT, write
 from rig import SCRATCH, Cluster, verdict

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A job picks one of its inputs, and leaves a link to it. Once fetched, that leads to another of the user's files, or to none, with no notice.
 
-Targets are resolved as if the output folder held the inputs under the job's names for them. It does not with --output-dir, a base name,
+Targets are resolved as if the output folder held the inputs under the job's names for them. It does not with --output-dir,
 or `../x` made absolute. With CONTROL=1 the input has a relative path, and the output folder is `.`.
 """
 from client_rig import CONTROL, PROJECT, text_of, write
@@ -10,7 +10,7 @@ from rig import Cluster, cannot_tell, verdict
 write({"work/data/ref.fa": "right\n", "raw/a.fq": "right\n", "work/ref.fa": "ANOTHER FILE\n"})
 ways = [("data/ref.fa", "data/ref.fa", ".")]
 if not CONTROL:
-    ways += [("data/ref.fa", "ref.fa", "."), ("data/ref.fa", "$PWD/data/ref.fa", "out"), ("../raw/a.fq", "$(realpath ../raw/a.fq)", ".")]
+    ways += [("data/ref.fa", "data/ref.fa", "out"), ("data/ref.fa", "$PWD/data/ref.fa", "out"), ("../raw/a.fq", "$(realpath ../raw/a.fq)", ".")]
 wrong = []
 with Cluster(nodes=2, cpus=1) as cluster:
     for nth, (given, target, folder) in enumerate(ways):

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 """`--input ../bin` is `/bin` to the job, so a listing of it also shows the commands that were shipped."""
-# Expected to fail.
 from client_rig import PROJECT, same_as_native, write
 
 write({"bin/a": "1\n", "work/x": ""})

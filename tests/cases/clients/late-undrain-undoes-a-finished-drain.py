@@ -2,7 +2,7 @@
 """One connection stalls just as `undrain` sends its request. The command repeats it on another, and succeeds.
 
 The operator then drains the node, and `drain` returns. The stalled connection recovers, and its old request arrives.
-Any request may be repeated (F5), and a drained node stays empty until `undrain` (M3). Here the copy of a command that had
+Any request may be repeated, and a drained node stays empty until `undrain`. Here the copy of a command that had
 returned before the drain began puts threads back on the node. CONTROL=1 loses the stalled bytes instead.
 """
 import itertools

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A job sums up its input folder, removes it, makes it anew with one file, and links to it. The link must show that file alone.
 
 With CONTROL=1 the new folder has another name."""

@@ -11,5 +11,5 @@ with Cluster(nodes=2, cpus=1) as cluster:
     status, _, err = cluster.call("run", "--array=0-2", "--with=ln", "--with=mkdir", "bash", "--", "-c", script, cwd=PROJECT)
 if status:
     cannot_tell(err)
-read = [text_of(PROJECT / name).strip() for name in ("best", "best.task-1", "best.task-2")]
+read = [text_of(PROJECT / name).strip() for name in ("best.task-0", "best.task-1", "best.task-2")]
 verdict(read == ["0", "1", "2"], f"the tasks' links read {read}")

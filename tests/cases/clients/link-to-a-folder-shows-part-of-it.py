@@ -4,13 +4,14 @@ from client_rig import PROJECT, native, write
 from rig import Cluster, verdict
 
 SHOW = "grep -R '' latest/ | sort"
-NESTED = "mkdir -p r/deep; echo {0} > r/deep/x; echo same > r/y; ln -s deep/x r/best; ln -s r latest"
+NESTED = "mkdir -p r/deep; echo {0} > r/deep/x; echo same > r/y; ln -sf deep/x r/best; ln -sfn r latest"
 WAYS = {
     "an input folder": (["--input=data", "--output-dir=out"], "echo 1 > data/deep/new; ln -s data latest", "out/latest"),
     "inputs in a folder": (["--input=data/deep/old", "--output-dir=out"], "echo 1 > data/new; ln -s data latest", "out/latest"),
     "a replaced input": (["--input=data"], "echo 1 > data/deep/old; ln -s data latest", "latest"),
-    "the user's folder": ([], "mkdir data; echo 1 > data/new; ln -s data first; ln -s first latest", "latest"),
-    "a second run": ([], NESTED.format(2), "latest.job-*"),
+    "the user's folder": ([], "mkdir -p data; echo 1 > data/new; ln -s data first; ln -s first latest", "latest"),
+    "a second run": ([], NESTED.format(2), "latest"),
+    "a second run into another folder": (["--output-dir=out"], NESTED.format(2), "out/latest.job-*"),
     "a second run that overwrites": (["--overwrite"], NESTED.format(2), "latest"),
 }
 wrong = {}

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Rank 0 links to rank 1's result, and to files that are yet to be made. Those links must arrive.
 
-No link may arrive that leads to a file of the user's, or that would lead to a private one as soon as the user makes it.
+So must those to files that the job could read. No link may arrive that leads out of the folder, or to a dot file that the user may yet make.
 """
 from client_rig import PROJECT, text_of, write
 from rig import SCRATCH, Cluster, verdict
@@ -15,4 +15,4 @@ write({"notes": "", "own/x": ""})
 with Cluster(nodes=2, cpus=1) as cluster:
     status, _, err = cluster.call("run", "-n2", "--with=ln", "--with=mkdir", "bash", "--", "-ec", SCRIPT, cwd=PROJECT)
 links = sorted(it.name for folder in (PROJECT, PROJECT / "out") for it in folder.iterdir() if it.is_symlink())
-verdict((status, text_of(PROJECT / "out/best"), links) == (0, "1\n", ["away", "best", "next", "soon", "stale"]), f"run gave {status}, left the links {links}, and said {err!r}")
+verdict((status, text_of(PROJECT / "out/best"), links) == (0, "1\n", ["a", "away", "best", "c", "f", "g", "h", "next", "soon", "stale"]), f"run gave {status}, left the links {links}, and said {err!r}")

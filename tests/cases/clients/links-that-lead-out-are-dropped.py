@@ -1,9 +1,5 @@
 #!/usr/bin/env python3
-"""A job links to an installed file, and to its input. `fetch` leaves out both links, with a notice.
-
-It cannot tell them from a link to a private file, which a later `--input` would send.
-"""
-# Expected to fail.
+"""A job links to an installed file, and to its input. The job could read both, so `fetch` must make both links."""
 from client_rig import PROJECT, write
 from rig import Cluster, cannot_tell, verdict
 

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Four ranks print numbers with plain printf, one to a line, and go on running. The user runs `tidewater logs JOB`.
 
-Output merges by whole lines, and "an unfinished line shows only once it or the job ends" (N6). The last line here is a number
-that no rank printed, made of every rank's unfinished line, and a later `logs` takes it back (F4). CONTROL=1 flushes.
+Output merges by whole lines, and "an unfinished line shows only once it or the job ends". The last line here is a number
+that no rank printed, made of every rank's unfinished line, and a later `logs` takes it back. CONTROL=1 flushes.
 """
 import os
 import time

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A job prints a line every 10 ms. A user whose round trip to the cluster takes 100 ms runs `tidewater logs JOB`, without -f.
 
-That prints the output so far and returns; only -f keeps printing until the job ends (C4, C6, `help logs`). Here it follows the
+That prints the output so far and returns; only -f keeps printing until the job ends (`help logs`). Here it follows the
 job for as long as that runs, so `logs JOB | tail` hangs. CONTROL=1 leaves out the delay.
 """
 import os

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An ordinary user's `zcat f | timeout 1h tidewater run ...`, many at once, fail with a bare "Operation not permitted". They worked under 8d25f939.
+"""An ordinary user's `zcat f | timeout 1h tidewater run ...`, many at once, fail with a bare "Operation not permitted". They worked under 0.2.0.
 
 Each run grows its pipe to 1 MiB, and needs a twin of that size every 20 ms. Past `pipe-user-pages-soft` (64 MiB by default) Linux refuses the twin, and that is fatal.
 Needs root, to become another user. With CONTROL=1 there are only 8 runs.

@@ -4,11 +4,11 @@ from client_rig import PROJECT, text_of
 from rig import Cluster, verdict
 
 with Cluster(nodes=2, cpus=1) as cluster:
-    for run, options, link in ("one", [], "latest"), ("two", [], "latest.job-*"), ("three", ["--overwrite"], "latest"):
+    for run, options in ("one", []), ("two", []), ("three", ["--overwrite"]):
         (PROJECT / run).mkdir()
         script = f"mkdir -p {run}; echo {run} > {run}/result; echo {run} > {run}/{run}.csv; ln -sfn {run} latest"
         status, _, err = cluster.call("run", *options, "--with=mkdir", "--with=ln", "bash", "--", "-c", script, cwd=PROJECT)
-        seen = {it.name: text_of(it) for it in PROJECT.glob(f"{link}/*")}
-        if status or seen != dict.fromkeys(["result", f"{run}.csv"], f"{run}\n") or ("latest" in err) != (run == "two"):
-            verdict(False, f"run {run} gave {status} and {err!r}, and {link} has {seen}")
+        seen = {it.name: text_of(it) for it in PROJECT.glob("latest/*")}
+        if status or seen != dict.fromkeys(["result", f"{run}.csv"], f"{run}\n") or "latest" in err:
+            verdict(False, f"run {run} gave {status} and {err!r}, and latest has {seen}")
 verdict(text_of(PROJECT / "one/result") == "one\n", "each link showed its own run's files")

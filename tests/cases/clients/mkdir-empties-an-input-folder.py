@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`mkdir -p reads/index` must not empty the listing of the input folder that the job finds as `reads`.
+"""`mkdir -p data/reads/index` must not empty the listing of that input folder.
 
 CONTROL=1 leaves the `mkdir` out."""
 import os
@@ -9,8 +9,8 @@ from rig import SCRATCH, Cluster, cannot_tell, verdict
 (SCRATCH / "data/reads").mkdir(parents=True)
 for name in "ab":
     (SCRATCH / f"data/reads/{name}.txt").write_text(f"{name}\n")
-first = "" if os.environ.get("CONTROL") else "mkdir -p reads/index && "
-script = first + "cat reads/a.txt >/dev/null && find reads -name '*.txt' | wc -l"
+first = "" if os.environ.get("CONTROL") else "mkdir -p data/reads/index && "
+script = first + "cat data/reads/a.txt >/dev/null && find data/reads -name '*.txt' | wc -l"
 with Cluster(nodes=2) as cluster:
     commands = [f"--with={name}" for name in ("mkdir", "cat", "find", "wc")]
     status, out, err = cluster.call("run", "--input", "data/reads", *commands, "--", "sh", "-c", script)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A module that Python finds natively is shipped, however it is reached. If its name is only computed, the job fails and names it."""
+"""A module that Python finds natively is sent, however it is reached. If its name is only computed, a detached job fails and names it."""
 import os
 
 from client_rig import PROJECT, make_venv, write
@@ -15,8 +15,12 @@ WAYS = ["from edited import X", "from near import X", "from beside import X", "i
         "import pkg.x as y, late; X = y.X * late.X", "from pkg.x import X", "import zoneinfo; zoneinfo.ZoneInfo('Europe/Paris'); X = 1"]
 
 
+def script(way):
+    return f"try: {way}\nexcept ImportError: X = 0\nprint(X)".encode()
+
+
 def run(way):
-    return cluster.call("run", venv / "bin/python3", cwd=PROJECT, input=f"try: {way}\nexcept ImportError: X = 0\nprint(X)".encode())
+    return cluster.call("run", venv / "bin/python3", cwd=PROJECT, input=script(way))
 
 
 with Cluster(nodes=2, cpus=1) as cluster:
@@ -25,5 +29,9 @@ with Cluster(nodes=2, cpus=1) as cluster:
                   ["--with=python3", "bash", "--", "-ec", "python3 -c 'import late'; python3 -m edited; python3 -m pkg.x; echo 1"]):
         if (got := cluster.call("run", *words, cwd=PROJECT))[:2] != (0, "1\n"):
             wrong[words[-1]] = got
-    status, out, err = run("import pkg; X = __import__('COMPUTED'.lower()).X")
-verdict(not wrong and (status, out) == (127, "") and "computed.py" in err, f"these went wrong: {wrong}; a computed name gave {status, out, err}")
+    computed = "import pkg; X = __import__('COMPUTED'.lower()).X"
+    job = cluster.detach(venv / "bin/python3", cwd=PROJECT, input=script(computed))
+    (status, _, err), out = cluster.call("wait", job), cluster.call("logs", job)[1]
+    if (got := run(computed))[:2] != (0, "1\n"):
+        wrong[computed] = got
+verdict(not wrong and (status, out) == (125, "") and "computed.py" in err, f"these went wrong: {wrong}; detached, a computed name gave {status, out, err}")

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""A user has done step 1 of the upgrade, so the command line is new, and the cluster still runs 7a560f1. The user runs a job with
+"""A user has done step 1 of the upgrade, so the command line is new, and the cluster still runs 0.1.0. The user runs a job with
 `--array`, `--output`, and `--after` a job that has failed.
 
-`run` should refuse, with 125 (C2, O9). The old controller ignores the fields that it does not know. So the program runs at once,
+`run` should refuse, with 125. The old controller ignores the fields that it does not know. So the program runs at once,
 and once, with no index. Nothing is published or fetched, and `run` exits with 0. CONTROL=1 has a new cluster.
 """
 import sys

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A file that the job writes into an input folder, by that folder's base name, must be found by a walk of the job's folder.
+"""A file that the job writes into an input folder, by way of /job, must be found by a walk of the job's folder.
 
 CONTROL=1 writes it by the folder's relative path."""
 import os
@@ -8,7 +8,7 @@ from rig import SCRATCH, Cluster, cannot_tell, verdict
 
 (SCRATCH / "cases/wing").mkdir(parents=True)
 (SCRATCH / "cases/wing/mesh").write_text("mesh\n")
-folder = "cases/wing" if os.environ.get("CONTROL") else "wing"
+folder = "cases/wing" if os.environ.get("CONTROL") else "/job/cases/wing"
 script = f"(cd {folder} && cat mesh >lift.out) && find . -name '*.out'"
 with Cluster(nodes=2) as cluster:
     status, out, err = cluster.call("run", "--input", "cases/wing", "--with", "cat", "--with", "find", "--", "sh", "-c", script)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A script puts `os.path.dirname(__file__) + "/src"` first on its path. The job silently imports the older, installed package of that name instead.
 
-imports.py joins the string "/src" as an absolute path, and ships nothing (N3; PROGRAMS.md, Python). With CONTROL=1 the script uses os.path.join.
+imports.py joins the string "/src" as an absolute path, and ships nothing (PROGRAMS.md, Python). With CONTROL=1 the script uses os.path.join.
 """
 from client_rig import CONTROL, make_venv, same_as_native, write
 

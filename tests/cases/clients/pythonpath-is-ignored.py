@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""The known bug K17. A user's patched version of an installed package lies on PYTHONPATH.
+"""A user's patched version of an installed package lies on PYTHONPATH.
 
-The job should run that version, or say that it cannot (N3). It silently runs the installed one. The script has no fallback.
+The job should run that version, or say that it cannot. It silently runs the installed one. The script has no fallback.
 CONTROL=1 gives `--image` and `--env PYTHONPATH`.
 """
 import os

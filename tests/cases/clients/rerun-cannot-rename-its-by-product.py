@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A rule's tool backs up its undeclared log before it writes a new one, as GROMACS does. The rule must work when it is run again.
 
 With CONTROL=1 the user removes the log in between."""

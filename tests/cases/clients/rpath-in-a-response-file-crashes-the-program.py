@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A build gives `tidewater mpicc` its linker options in a response file, as Ninja does for long commands. One is an rpath.
 
-MPI programs work once they are compiled again (S9). This one links with no warning, and crashes before `main`.
+MPI programs work once they are compiled again. This one links with no warning, and crashes before `main`.
 CONTROL=1 gives the same option on the command line.
 """
 import os

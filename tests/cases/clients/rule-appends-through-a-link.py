@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A rule adds to a file through a link, and then reads the file. It may fail, but must not miss its own line."""
+"""A rule adds to a file through a link, and then reads the file. It must not miss its own line."""
 from client_rig import PROJECT, workflow_as_native
 from rig import SCRATCH
 
@@ -10,4 +10,4 @@ workflow_as_native({"notes": "1\n", "Snakefile": """
 rule step:
     output: "out"
     shell: "echo 2 >> current; cat notes > {output}"
-"""}, "out", may_fail=True)
+"""}, "out")

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A rule empties its undeclared folder with `rm -rf` and fills it anew. The old part stays on this machine, and the next rule reads it.
+"""A rule empties its undeclared folder with `rm -rf` and fills it anew. The next rule must not find the old part.
 
 With CONTROL=1 there is no old part."""
 from client_rig import CONTROL, workflow_as_native
@@ -15,4 +14,4 @@ rule scatter:
     input: "in"
     output: "done"
     shell: "rm -rf parts; mkdir parts; split -l1 {input} parts/x; touch {output}"
-"""}, "out", may_fail=True)
+"""}, "out")

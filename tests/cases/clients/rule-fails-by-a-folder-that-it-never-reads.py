@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A rule that only writes into a folder (`cp {input} results`, `fastqc -o results`) now uploads all of it, and fails by what else is there. It worked under 8d25f939.
+"""A rule that only writes into a folder (`cp {input} results`, `fastqc -o results`) now uploads all of it, and fails by what else is there. It worked under 0.2.0.
 
 WHAT=size (default): an earlier result is larger than the tenant's storage. WHAT=name: a file has a Latin-1 name.
 WAY=word has the folder's name only in a message. WAY=tar has `tar -C raw .`, which is taken for a walk of the whole workflow. With CONTROL=1 the folder is plain.

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-"""A rule's input is a link. In the job it is a file, so `readlink -f` gives the link's own name."""
-# Expected to fail.
+"""A rule's input is a link. It is one in the job too, so `readlink -f` gives its target."""
 from client_rig import PROJECT, workflow_as_native
 from rig import SCRATCH
 

@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-"""With the Snakemake profile, a delivered link lets jobs replace files that no rule declares, and write outside the project.
+"""A rule changes an undeclared file of the project, as it does locally. But no link that a rule has made lets it write outside the project.
 
-"Only declared outputs and logs replace local files" (STORES.md). But `deliver` resolves a product through the link that it has just put there, so
-after `a.log -> .` every file counts as declared. And it follows a link that an earlier rule left, where `fetch` would not.
 With CONTROL=1 the rules make no links.
 """
 from client_rig import CONTROL, PROJECT, snakemake, text_of, write
@@ -23,4 +21,4 @@ rule first:
 with Cluster(nodes=2, cpus=1) as cluster:
     status, err = snakemake(PROJECT, cluster)
 table, planted = text_of(PROJECT / "samples.tsv"), (SCRATCH / "home/.bash_profile").exists()
-verdict(table == "the user's\n" and not planted, f"Snakemake gave {status}; the undeclared table reads {table!r}; a dot file was written outside the project: {planted}")
+verdict(table == "spoilt\n" and not planted, f"Snakemake gave {status}; the undeclared table reads {table!r}; a dot file was written outside the project: {planted}")

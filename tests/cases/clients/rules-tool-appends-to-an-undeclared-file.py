@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-"""A rule's tool itself opens an undeclared file to add to it. The command's text does not show that, so the rule fails."""
-# Expected to fail.
+"""A rule's tool itself opens an undeclared file to add to it. The file must gain the line."""
 from client_rig import workflow_as_native
 
 workflow_as_native({"notes.txt": "a year of notes\n", "tool": "#!/bin/sh\necho done >> notes.txt\n", "Snakefile": """

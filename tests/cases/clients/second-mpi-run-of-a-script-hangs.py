@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Four ranks of a script run one right MPI program twice: `relay && relay`. Each run receives every message, and finalizes.
 
-The listed MPI calls work, and so do scripts (S9, S10, N15). The second run hangs in an MPI_Send of 8 kB whose receive is
+The listed MPI calls work, and so do scripts. The second run hangs in an MPI_Send of 8 kB whose receive is
 posted, and the job shows as running. CONTROL=1 makes the two runs two jobs.
 """
 import os

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A script starts `master` on rank 0 and `worker` on the others, as `mpirun -n 1 master : -n 2 worker` does.
 
-The master makes an MPI_Ssend whose receive is posted. The listed calls work, and so does execve (S10, N15), and Open MPI
+The master makes an MPI_Ssend whose receive is posted. The listed calls work, and so does execve, and Open MPI
 finishes at once. Here the job hangs, and shows as running. CONTROL=1 gives the worker an MPI_Ssend too, which it never calls.
 """
 import os

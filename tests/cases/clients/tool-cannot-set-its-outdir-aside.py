@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A rule sets its output folder aside if that exists. Snakemake has just made it, empty. With CONTROL=1 the rule removes it instead."""
 from client_rig import CONTROL, workflow_as_native
 

@@ -29,6 +29,6 @@ with Cluster(nodes=2) as cluster:
     with tempfile.NamedTemporaryFile(dir="/tmp") as file:
         write({file.name: '#!/bin/bash -e\ncd "${0%/*}"; echo 42 > result.txt\n'})
         got = cluster.call("run", "--output-dir", PROJECT, file.name)
-        if not (PROJECT / "tidewater-scratch/tmp/result.txt").exists():
+        if not any(PROJECT.glob("outside.job-*/tmp/result.txt")):
             wrong["a script in /tmp itself"] = got
 verdict(not wrong, f"these differ from a native run: {wrong}")

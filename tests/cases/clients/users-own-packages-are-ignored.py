@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A user has a newer version of a package from `pip install --user`, and the installation has an older one.
 
-The job should run the version that the same command runs natively (N3). It runs the older one, says nothing, and succeeds.
+The job should run the version that the same command runs natively. It runs the older one, says nothing, and succeeds.
 CONTROL=1 has no package in the user's folder.
 """
 import os

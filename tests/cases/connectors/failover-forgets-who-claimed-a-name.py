@@ -2,7 +2,7 @@
 """Tasks 2 and 3 are run as two arrays, and both write `result`. The store is slow over the calls that close task 2's upload, and
 task 3 waits for the name. The controller is restarted.
 
-A task never replaces what another index has published (D6; STORES.md, Publishing). But claims on names are only in the leader's memory.
+A task never replaces what another index has published (STORES.md, Publishing). But claims on names are only in the leader's memory.
 Task 3 finds the name free and publishes, and task 2's upload then completes over that. Both succeed. CONTROL=1 restarts nothing.
 """
 from connector_rig import CONTROL, allowing, contents

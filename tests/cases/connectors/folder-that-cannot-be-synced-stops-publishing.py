@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Needs root.
-"""A shared folder answers `fsync` of a folder with EINVAL. A job must still publish there, and end (D5)."""
+"""A shared folder answers `fsync` of a folder with EINVAL. A job must still publish there, and end."""
 from connector_rig import SHARED, allowing, contents, mounted
 
 # isort: split

@@ -3,7 +3,7 @@
 """A tenant's store is a FUSE mount, such as GlusterFS, whose mount point lies on another FUSE file system. One node of three lacks
 the inner mount. An array's tasks publish a file each.
 
-A node publishes only on the file system that is known to be the shared one (D5; STORES.md). But every FUSE file system, and likewise
+A node publishes only on the file system that is known to be the shared one (STORES.md). But every FUSE file system, and likewise
 every CIFS or 9P one, has the same place. So that node publishes under its bare mount point, and those tasks succeed.
 CONTROL=1 gives every node the mount.
 """

@@ -3,7 +3,7 @@
 """A script writes `seed=N` in one file of a shared folder, submits a job that reads it, and goes on to the next N. The file system keeps
 times in whole seconds, as sshfs and many a Lustre do.
 
-Each job should read its own seed, or fail and name the input (D3). But a version is only a size and two times, so jobs succeed with a
+Each job should read its own seed, or fail and name the input. But a version is only a size and two times, so jobs succeed with a
 later job's seed. CONTROL=1 keeps nanoseconds.
 """
 from connector_rig import CONTROL, SHARED, allowing, mounted

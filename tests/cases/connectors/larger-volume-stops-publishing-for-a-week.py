@@ -2,7 +2,7 @@
 # Needs root.
 """A shared folder fills up while a job publishes, so the administrator moves it to a larger volume, at the same path on all nodes.
 
-The job should then go on (D5, D7). It waits for ever for the old file system. So its user gives it up with `cancel --force` and `rm`,
+The job should then go on. It waits for ever for the old file system. So its user gives it up with `cancel --force` and `rm`,
 and runs it again. That job waits too, for the 7 days that the first one's upload is kept on record, and no command clears that.
 CONTROL=1 grows the old volume instead.
 """

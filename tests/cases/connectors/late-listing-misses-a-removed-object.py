@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-"""S3 is slow, so a job is admitted before its input folder is listed. Its user then removes an object from that.
+"""S3 is silent for 12 s, so a job is admitted before its input folder is listed. Once `run` has returned, its user removes an object from that.
 
-The job must read both objects, or fail by name (STORES.md, Reading). It succeeds on one. With CONTROL=1 nothing is removed.
+The job must read both objects, or fail by name (STORES.md, Reading). With CONTROL=1 nothing is removed.
 """
-# Expected to fail.
 from connector_rig import CONTROL, allowing
 
 # isort: split
@@ -18,10 +17,12 @@ for name in "ab":
 proxy = Proxy(server)
 with allowing(Cluster(), proxy.endpoint) as cluster:
     proxy.on_request = lambda _: answers.wait() and None
+    threading.Timer(12, answers.set).start()
     job = cluster.detach("--input=s3://bucket/data/", "--with=cat", "bash", "--", "-c", "cat data/*")
     if not CONTROL:
         (server.bucket / "data/b").unlink()
         server.refresh()
-    answers.set()
+    if not answers.is_set():
+        verdict(False, "`run` returned before the folder was listed")
     status, read = cluster.call("wait", job)[0], cluster.call("logs", job)[1]
 verdict(status == 125 or read == "a\nb\n", f"the job gave {status} and read {read!r}")

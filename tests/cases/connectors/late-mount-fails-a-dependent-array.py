@@ -2,7 +2,7 @@
 # Needs root.
 """The shared folder is unmounted on all nodes for a few seconds, as after a power cut. Meanwhile the turn of an `--after` array comes.
 
-If a folder in the tenant's list is not mounted, the job waits and says so (D3). But the nodes list their bare mount points, and every
+If a folder in the tenant's list is not mounted, the job waits and says so. But the nodes list their bare mount points, and every
 task fails for good with 125, "does not exist". The folder was mounted at submission. CONTROL=1 leaves out `--after`: the array then
 meets the same outage, waits, and succeeds.
 """

@@ -3,7 +3,7 @@
 """Two nodes mount one export: one by NFS 4.2, which has extended attributes, and one by an older version. Tasks that all write
 `result` are run one by one.
 
-A task never replaces what another index has published, with or without such attributes (D6; STORES.md, Publishing). But each node
+A task never replaces what another index has published, with or without such attributes (STORES.md, Publishing). But each node
 looks only for its own kind of mark, so a task replaces the result that the other node wrote. Every task succeeds.
 CONTROL=1 gives both nodes the older version.
 """

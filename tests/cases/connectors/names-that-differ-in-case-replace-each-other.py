@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Needs root.
-"""A job publishes `A` and `a` in a folder that ignores case. Both must be there (D6), and in any other folder under those names."""
+"""A job publishes `A` and `a` in a folder that ignores case. Both must be there, and in any other folder under those names."""
 from connector_rig import SHARED, allowing, contents, mounted
 
 # isort: split

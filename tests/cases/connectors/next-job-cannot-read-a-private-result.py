@@ -3,7 +3,7 @@
 """Each machine has its own uid for the node, as the `useradd` in OPERATIONS.md lets it. A job publishes `result` with mode 0600, as
 `mkstemp` and a rename do, and an array that is `--after` it reads that.
 
-It should read all that the earlier job published (D11, O1). But one node's refused read is taken for the store's, so every task that
+It should read all that the earlier job published. But one node's refused read is taken for the store's, so every task that
 is not on the publishing node fails with 125. CONTROL=1 gives all nodes one uid.
 """
 from connector_rig import CONTROL, SHARED, allowing, give_uids

@@ -3,7 +3,7 @@
 """Each machine has its own uid for the node, as the `useradd` in OPERATIONS.md lets it, and the umask 022 that the shipped unit gives.
 All may write in the output folder. An array's tasks each write `parts/INDEX.txt`.
 
-One node's uid fails no publishing (D5, O1; CHANGELOG). But `parts` belongs to the node that made it, and a file that another node has
+One node's uid fails no publishing (CHANGELOG). But `parts` belongs to the node that made it, and a file that another node has
 staged can be moved there by neither. Most tasks end with 125. No process fails. CONTROL=1 gives all nodes one uid.
 """
 from connector_rig import CONTROL, SHARED, allowing, give_uids

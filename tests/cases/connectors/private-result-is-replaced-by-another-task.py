@@ -3,7 +3,7 @@
 """Each machine has its own uid for the node, as the `useradd` in OPERATIONS.md lets it. Tasks that all write `result` with mode 0600,
 as `mkstemp` and a rename do, are run one by one.
 
-A task never replaces what another index has published (D6; STORES.md, Publishing). But a node that may not open the file takes it
+A task never replaces what another index has published (STORES.md, Publishing). But a node that may not open the file takes it
 for nobody's, and replaces it. Every task succeeds. CONTROL=1 gives all nodes one uid.
 """
 from connector_rig import CONTROL, SHARED, allowing, contents, give_uids

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 """A job publishes a folder and a link `latest` to it in a shared folder. It succeeds, with a notice, and the link is not there."""
-# Expected to fail.
 from connector_rig import SHARED, allowing, contents
 
 # isort: split

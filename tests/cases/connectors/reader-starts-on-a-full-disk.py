@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Needs root.
-"""A job that reads 21 MiB by URL starts on a node whose disk is already full. It must get its bytes (F14, D1)."""
+"""A job that reads 21 MiB by URL starts on a node whose disk is already full. It must get its bytes."""
 from connector_rig import SHARED, allowing, need_root
 
 # isort: split
@@ -8,7 +8,7 @@ import hashlib
 import os
 import subprocess
 
-from rig import Cluster, cannot_tell, verdict
+from rig import SCRATCH, Cluster, cannot_tell, verdict
 
 need_root()
 data, cluster = os.urandom(21 << 20), Cluster(nodes=1)
@@ -22,7 +22,9 @@ try:
     with allowing(cluster):
         # It keeps the program on the node.
         cluster.detach(*SHELL, "sleep 600")
-        if cluster.call("run", *SHELL, "true")[0] != 0:
+        # Each job's view lists /tmp, which others change. The node stores the last one's in the room of this job's files.
+        (SCRATCH / "spare").write_bytes(os.urandom(64 << 10))
+        if cluster.call("run", "--input=spare", *SHELL, "true")[0] != 0:
             cannot_tell("no job runs")
         subprocess.run(["dd", "if=/dev/zero", "bs=64k", f"of={disk}/other"], capture_output=True, check=False)
         status, out, err = cluster.call("run", *SHELL, "md5sum data", limit=45)

@@ -2,7 +2,7 @@
 """The credentials may get, list and put, but lack s3:AbortMultipartUpload. The request that completes a job's upload is delayed, so its
 user stops it with `cancel --force`, and runs a corrected job.
 
-A later job waits until a cancelled one's uploads are closed (D5, D6; STORES.md, Publishing). But a refused abort counts as done. The
+A later job waits until a cancelled one's uploads are closed (STORES.md, Publishing). But a refused abort counts as done. The
 later job succeeds, and the old request then replaces its file. CONTROL=1 allows aborts.
 """
 from connector_rig import CONTROL, allowing

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """S3 refuses one node of three with 403, as a bucket's policy on source addresses does. Tasks that all write `result` are run one by one.
 
-A call that fails on one node is tried on others, and a task never replaces what another index has published (D6; STORES.md). The
+A call that fails on one node is tried on others, and a task never replaces what another index has published (STORES.md). The
 credentials may read the folder. But that node's refused HEAD counts as "no task has this name", and a sound node then publishes over
 another task's result. Every task succeeds. CONTROL=1 refuses no node.
 """

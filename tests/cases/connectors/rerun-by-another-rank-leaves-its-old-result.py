@@ -14,5 +14,5 @@ with allowing(Cluster()) as cluster:
         status, _, err = cluster.call("run", "-n3", f"--array={indices}", f"--output={SHARED.as_uri()}/out/", "bash", "--", "-c", script)
         if status != 0:
             cannot_tell(f"the array gave {status}: {err}")
-found = contents(SHARED / "out")
-verdict(found == {"result": "0-old", "result.task-1": "1-newest"}, f"the folder has {found}")
+found = {name: text for name, text in contents(SHARED / "out").items() if not name.startswith(".tidewater-")}
+verdict(found == {"result.task-0": "0-old", "result": "1-newest"}, f"the folder has {found}")

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Each task of an array has two ranks, of which the last writes `result`. Task 2 is run again, and a later job reads the folder.
 
-A task that is run again replaces what its own index published (D6; STORES.md, Publishing). But the first run named that file
+A task that is run again replaces what its own index published (STORES.md, Publishing). But the first run named that file
 `result.task-2.thread-1` and the second names it `result.task-2`. The old result stays, and the later job counts task 2 twice.
 No process fails. With CONTROL=1 rank 0 writes the file.
 """

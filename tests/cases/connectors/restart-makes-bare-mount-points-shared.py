@@ -2,7 +2,7 @@
 # Needs root.
 """The nodes have come up without the shared folder. An array finishes, and rightly waits to publish. The controller is restarted.
 
-A node publishes only on a file system that is known to be shared, and until then the job waits (D5; STORES.md). But the old leader's
+A node publishes only on a file system that is known to be shared, and until then the job waits (STORES.md). But the old leader's
 probes are left on the nodes' own disks, and the new one, whose probes have the same names, takes those for witnesses. All tasks
 succeed, with their files under the bare mount points. CONTROL=1 does not restart the controller.
 """

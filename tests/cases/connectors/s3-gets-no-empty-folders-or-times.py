@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 """A job publishes an empty folder and a file with an old time in S3. The folder gets no marker, and the object no `mtime` among its metadata."""
-# Expected to fail.
 from connector_rig import allowing
 
 # isort: split

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A store is slow for eleven seconds. `run --detach` returns with no warning, and its user then rewrites the input for the next job.
 
-An input's version is recorded at submission, and a change fails the job by name (D3; STORES.md, Reading). But this job was admitted
+An input's version is recorded at submission, and a change fails the job by name (STORES.md, Reading). But this job was admitted
 with nothing recorded, and succeeds on the next job's input. CONTROL=1 has the store answer at once, and the job then fails by name.
 """
 from connector_rig import CONTROL, allowing

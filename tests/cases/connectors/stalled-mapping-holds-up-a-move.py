@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A store stalls under calls that take their bytes from a mapping of an input, or that make a writable mapping of it.
 
-A thread that waits for an input can be moved (D8). But these held up their workers, which were killed after 30 s.
+A thread that waits for an input can be moved. But these held up their workers, which were killed after 30 s.
 """
 from connector_rig import allowing
 

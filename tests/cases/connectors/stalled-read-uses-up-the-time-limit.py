@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A job with `--time 8s` needs a moment, but its store throttles its first read for 15 s. It should wait (D7), and not end with 124."""
+"""A job with `--time 8s` needs a moment, but its store throttles its first read for 15 s. It should wait, and not end with 124."""
 from connector_rig import allowing
 
 # isort: split

@@ -2,8 +2,8 @@
 """S3 throttles by prefix. It answers SlowDown to the parts of one job's twenty files. Another job of the tenant then publishes one line
 under another prefix.
 
-Only the first job should wait (D5, D7). But its parts keep all 16 turns of the bucket while they are tried again, so the second job
-never ends, and `jobs` gives no cause (C9). CONTROL=1 throttles nothing.
+Only the first job should wait. But its parts keep all 16 turns of the bucket while they are tried again, so the second job
+never ends, and `jobs` gives no cause. CONTROL=1 throttles nothing.
 """
 from connector_rig import CONTROL, about, allowing
 

@@ -2,7 +2,7 @@
 """A store passes on the rate limit of its key service as KMS gives it, which is 400 `ThrottlingException`.
 One read of a running job is answered so.
 
-A store that throttles makes a job wait (D7). The job fails with 125, and blames the user's credentials. CONTROL=1 answers 503 `SlowDown`.
+A store that throttles makes a job wait. The job fails with 125, and blames the user's credentials. CONTROL=1 answers 503 `SlowDown`.
 """
 from connector_rig import CONTROL, allowing
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Two tenants split a sweep, and publish in one folder. Their tasks 0 and 1 both write `result`, and each upload takes two seconds.
 
-A task never replaces what another index has published (D6; STORES.md, Publishing). But each tenant has its own claims on names, so
+A task never replaces what another index has published (STORES.md, Publishing). But each tenant has its own claims on names, so
 both take the plain one. Both succeed, and one result is gone. No process fails. With CONTROL=1 one tenant runs both.
 """
 from connector_rig import CONTROL, allowing, contents

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """One process of a thread sleeps for 30 s while another waits for a message, with no timeout. After 18 s the worker is killed.
-"A crash repeats less than 10 s of a sleep" (docs/PROGRAMS.md, N17). All 18 s are slept again.
+"A crash repeats less than 10 s of a sleep" (docs/PROGRAMS.md). All 18 s are slept again.
 
 CONTROL=1 has the other process wait for the sleeper's end instead."""
 import os

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A thread of 200 MiB writes a scratch file until it gets ENOSPC, and deletes it. The disks have 800 MiB each, so a file of 64 MiB should
-then fit (N9, N11). The deleted file's room never comes back, and every later write gets ENOSPC.
+then fit. The deleted file's room never comes back, and every later write gets ENOSPC.
 
 CONTROL=1 gives the thread a heap of 1 MiB."""
 # Needs root.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """In a job that recovers as a whole, as MPI jobs do, a small rank writes a file until the disks are full. The other rank has 200 MiB.
-The write should get ENOSPC (N11), after which the program deletes the file and ends. It never returns.
+The write should get ENOSPC, after which the program deletes the file and ends. It never returns.
 
 CONTROL=1 has the job recover thread by thread."""
 # Needs root.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One program sleeps for ten minutes, and another has a watchdog of `alarm(600)`. Then the machines' wall clocks are all set an hour forward,
 and both are moved. Sleeps "are counted on steady clocks" (docs/ARCHITECTURE.md),
-as Linux counts relative sleeps and alarms, so neither should notice (N15, N17).
+as Linux counts relative sleeps and alarms, so neither should notice.
 
 CONTROL=1 leaves the clocks alone."""
 import os

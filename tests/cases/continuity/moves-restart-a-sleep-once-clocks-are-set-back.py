@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A program sleeps for 12 s. The machines' wall clocks are all set an hour back, and the thread is then moved every 6 s.
-Its clock "never goes back or stands still" (docs/PROGRAMS.md), so it should wake on time (N17, M1). Each move starts the sleep again.
+Its clock "never goes back or stands still" (docs/PROGRAMS.md), so it should wake on time. Each move starts the sleep again.
 
 CONTROL=1 leaves the clocks alone."""
 import os

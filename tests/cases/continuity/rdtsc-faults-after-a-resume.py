@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A program times its steps with `rdtsc`, in a library that is one of its inputs. It is suspended and resumed a few times, with no fault.
-It should see only that time has passed (M8, N18). It dies of a segmentation fault at the `rdtsc`.
+It should see only that time has passed. It dies of a segmentation fault at the `rdtsc`.
 
 CONTROL=1 has the library read the clock instead."""
 import os

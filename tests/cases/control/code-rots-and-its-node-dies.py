@@ -8,7 +8,7 @@ with Cluster(nodes=3) as cluster:
     job = cluster.detach("--checkpoint-every", "1s", program)
     until(lambda: cluster.call("logs", job)[1], 60) or cannot_tell("the job did not start")
     node = cluster.listing("threads", job)[0]["node"]
-    [copy] = (cluster.folder / node / "blobs").iterdir()
+    [copy] = [it for it in (cluster.folder / node / "blobs").iterdir() if it.stat().st_size == program.stat().st_size]
     copy.chmod(0o644)
     with open(copy, "r+b") as file:
         file.seek(program.read_bytes().index(bytes([2]) * 1_000_003) + 500_000)

@@ -5,8 +5,9 @@ import os
 import re
 import shutil
 import ssl
+from contextlib import suppress
 
-from rig import BIN, SCRATCH
+from rig import BIN, SCRATCH, cannot_tell, until
 
 
 def wrap_etcd(flags, first, tracer):
@@ -34,11 +35,26 @@ def leads_etcd(cluster, index):
 
 def outgrow_the_log(cluster):
     """A new member is sent a database only once etcd has cut its log."""
-    api = connect(int(re.match(r"https://[^:]+:(\d+)", cluster.call("dashboard")[1])[1]))
     headers = {"Authorization": "Bearer " + (cluster.keys / "admin.token").read_text().strip(), "Content-Type": "application/json"}
-    for weight in range(2100):
-        api.request("PATCH", "/v1/tenants/default", json.dumps({"weight": 1 + weight}), headers)
-        api.getresponse().read()
+    written = 0
+
+    def write_rest():
+        """A slow disk can end a leader's term, and with it the connection."""
+        nonlocal written
+        with suppress(OSError, http.client.HTTPException):
+            leader = re.match(r"https://[^:]+:(\d+)", cluster.call("dashboard")[1])
+            api = leader and connect(int(leader[1]))
+            while api and written < 2100:
+                api.request("PATCH", "/v1/tenants/default", json.dumps({"weight": 1 + written}), headers)
+                reply = api.getresponse()
+                body = reply.read()
+                if reply.status >= 300:
+                    print(f"write {written} gave {reply.status}: {body!r}")
+                    break
+                written += 1
+        return written == 2100
+
+    until(write_rest, 300) or cannot_tell(f"only {written} writes were made")
 
 
 def database(cluster, index):

@@ -12,7 +12,7 @@ cluster.env["head0"] = {"LD_PRELOAD": str(SCRATCH / "clocks.so"), "DAYS": str(da
 cluster.commands["head0"] += ["--keep-ended-jobs", "1s"]  # A jump of the clock is not uptime. It only makes the leader look for old jobs.
 with cluster:
     cluster.call("run", program, "--", "tick", 0)
-    [digest] = [file.name for file in (cluster.folder / "head0/blobs").iterdir()]
+    [digest] = [file.name for file in (cluster.folder / "head0/blobs").iterdir() if file.read_bytes() == program.read_bytes()]
 
     def submit(name):
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)

@@ -2,7 +2,7 @@
 """A dynamically linked C program prints records of fixed length, and leaves the end of each record's text unset.
 It uses no instruction that cannot be logged. Its worker is killed once.
 
-The thread should be restored, and the job should succeed (F1, F9). Instead the replay prints other bytes, and the job is failed.
+The thread should be restored, and the job should succeed. Instead the replay prints other bytes, and the job is failed.
 The loader saves the vector registers on the stack at a function's first call, and what it stores depends on whether the worker's tick
 had interrupted the thread. With CONTROL=1 the program is linked with `-z now`, so the loader saves nothing."""
 import os

@@ -2,7 +2,7 @@
 """A Rust program gives a child a list of 16 values of an untagged enum, `Single(f32)` or `Double(f64)`. All are doubles.
 
 The child should get the same values, or the SDK should refuse them, as `spawn` says that it does with an untagged enum
-inside another value (S5, S7). Instead the child silently gets singles, rounded to 24 bits, and the job exits 0.
+inside another value. Instead the child silently gets singles, rounded to 24 bits, and the job exits 0.
 With CONTROL=1 the list has 15 values, and is refused."""
 import os
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A child sends a value that holds a sender, and then a path that is not UTF-8. `send` panics, as it says that it will.
 
-The rank should see its channel disconnect, since `channel` says that a thread which panics drops its senders (S7). Instead it goes
+The rank should see its channel disconnect, since `channel` says that a thread which panics drops its senders. Instead it goes
 on waiting, until the job is failed as stuck. With CONTROL=1 the value holds no sender, and the child panics all the same."""
 import os
 

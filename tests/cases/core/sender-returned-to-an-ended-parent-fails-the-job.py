@@ -4,7 +4,7 @@ Each task sends a value and returns its state, which holds the sender.
 
 The rank should print 14, as it does with the standard library's threads. `channel` says that a thread which returns drops
 its senders, and that a sender in a value for an ended thread counts as dropped within seconds, or two minutes if other
-threads are busy (S7). Instead the rank gets all three values and goes on waiting, until the job is failed as stuck.
+threads are busy. Instead the rank gets all three values and goes on waiting, until the job is failed as stuck.
 With CONTROL=1 the tasks return nothing."""
 import os
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Two MPI ranks have an array of 69 MiB each, and 200 MiB of memory each. One sends the other every second float, with `MPI_Type_vector`.
 
-The job should print "0 wrong", since no exchange needs room for a copy of its data, only a few MiB (S10, S12).
+The job should print "0 wrong", since no exchange needs room for a copy of its data, only a few MiB.
 Instead it runs out of memory as it makes the type, which takes four to eight times as much as the 34 MiB that it describes.
 With CONTROL=1 the type has no gaps, and twice as much is sent."""
 import os

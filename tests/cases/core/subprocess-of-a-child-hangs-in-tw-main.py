@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A spawned child runs its own program as a subprocess, with another argument. As the header demands, `main` begins with `tw_main`.
 
-The subprocess should do its step and exit with 42, as it does when a rank starts it (S5, N15). Instead `tw_main` takes the subprocess
+The subprocess should do its step and exit with 42, as it does when a rank starts it. Instead `tw_main` takes the subprocess
 for the child itself, and waits for ever for a function to run. With CONTROL=1 the rank starts the subprocess."""
 import os
 from pathlib import Path

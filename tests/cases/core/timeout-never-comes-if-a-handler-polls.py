@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A C program waits up to 4 s for a message. Once a second, its handler for SIGALRM looks for a message on another port, without waiting.
 
-The receive should time out after about 4 s (N15). Instead it never does.
+The receive should time out after about 4 s. Instead it never does.
 With CONTROL=1 the handler does not look for a message."""
 import os
 from pathlib import Path

@@ -2,7 +2,7 @@
 """A Rust program gives a child two arguments in a tuple. The second is `AtMost(30)`, of the untagged enum `Limit<u32>`.
 
 The child should get the same value, or the SDK should refuse it, as `spawn` says that it does with an untagged enum
-inside another value (S5, S7). Instead the child silently gets `AtLeast(30)`, and the job exits 0.
+inside another value. Instead the child silently gets `AtLeast(30)`, and the job exits 0.
 With CONTROL=1 the enum has no type parameter, and is refused."""
 import os
 

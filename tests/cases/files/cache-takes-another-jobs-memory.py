@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A tenant has 300 MiB. One job reads a large file at random, closes it and sleeps. Another then allocates 150 MiB, which should succeed,
-since a cache takes only what is free (N7, N10)."""
+since a cache takes only what is free."""
 from file_steps import await_line, start
 from rig import Cluster, verdict
 

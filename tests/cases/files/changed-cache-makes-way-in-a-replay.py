@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A thread's cache is full of changed chunks when it allocates half of its quota. The cache must make way (N7, N10), and do so
-again in the replay after its node has crashed (F1)."""
+"""A thread's cache is full of changed chunks when it allocates half of its quota. The cache must make way, and do so
+again in the replay after its node has crashed."""
 from file_steps import info, start
 from rig import Cluster, until, verdict
 

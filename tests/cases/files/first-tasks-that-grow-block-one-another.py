@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Four tasks each fit a quota of 400 MiB alone, so all should succeed (Q1, Q8). Each takes 90 MiB, and later 60 MiB more. Nothing is
+"""Four tasks each fit a quota of 400 MiB alone, so all should succeed. Each takes 90 MiB, and later 60 MiB more. Nothing is
 known of their size, so all start. They then wait for one another, until one gives way."""
 from file_steps import start
 from rig import Cluster, verdict

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Somebody deletes a running node's `volumes` folder. Some seconds later the operator waits for `health`, and replaces the other node.
-A finished job's large file must outlive that (O2, F17)."""
+A finished job's large file must outlive that."""
 import shutil
 import time
 

@@ -2,7 +2,7 @@
 # Needs root.
 """A job has finished, and its large file lies on two of three nodes. The disk of one of them dies, so that every call gives EIO,
 while its node stays up. Fifteen seconds later the operator asks `health`, is told that a machine may be lost, and replaces the other.
-The file should survive, or `health` should have said no. Instead the file is lost for good (O2, F2, F17).
+The file should survive, or `health` should have said no. Instead the file is lost for good.
 
 The nodes are first left idle until their scrubs are a minute apart, as they are in any cluster that has been up for a while.
 CONTROL=1 leaves the disk alone."""

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A result is cut short, another takes its storage, and the first is made long again. That must be refused, or both be delivered on a cancel."""
 from pathlib import Path
 

@@ -1,4 +1,4 @@
-/* mapped-result sparse|write|store: maps a sparse result of 100 MiB, fills some or all of it, writes another, and prints how much was taken. */
+/* mapped-result sparse|write|store|read: maps a sparse result of 100 MiB, fills some or all of it, writes another, and prints how much was taken. */
 #include <fcntl.h>
 #include <stdio.h>
 #include <string.h>
@@ -20,6 +20,10 @@ int main(int argc, char **argv) {
     }
     if (!strcmp(argv[1], "write")) while (taken < LENGTH && write(file, ones, MIB / 8) > 0) taken += MIB / 8;
     if (!strcmp(argv[1], "store")) memset(view, 1, LENGTH), taken += LENGTH;
+    if (!strcmp(argv[1], "read")) {
+        if (read(open("other", O_RDONLY), view + 60 * MIB, 1) != 1) return perror("read"), 1;
+        taken += 1 + read(open("/dev/urandom", O_RDONLY), view, 30 * MIB);
+    }
     printf("%ld\n", taken);
     if (argc > 2) fflush(stdout), pause();
 }

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 """Storage is kept for one job's result. Another job of its tenant prints into that room, and the result can no longer be delivered."""
-# Expected to fail.
 from rig import Cluster, cannot_tell, until, verdict
 
 with Cluster() as cluster:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A wrapper script prints a line, runs one program that spawns four threads, and writes a report. That should happen once (S5, N1, F4),
+"""A wrapper script prints a line, runs one program that spawns four threads, and writes a report. That should happen once,
 or else the spawn should be refused. Instead every child runs the wrapper too. The line is printed five times, and four more reports
 arrive, which lack the answer. The status is 0."""
 import os

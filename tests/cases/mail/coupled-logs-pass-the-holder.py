@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Runs alone.
 """The 24 small ranks of a job that recovers as a whole each write megabytes of log between two rounds.
 No node may hold more than the 256 MiB that it declares, and the job must succeed.
 """

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""The owner keeps half of the memory for good, and the borrower's ring of ranks no longer fits. Its ranks must take turns until it ends."""
+"""The owner keeps half of the memory for good, and the borrower's ring of ranks no longer fits. Its ranks must take turns until it ends.
+The owner is so heavy that it owes the whole ring no turn in that time."""
 import sys
 from pathlib import Path
 
@@ -8,7 +9,7 @@ from rig import Cluster, verdict
 from ring_jobs import demand, demand_right_end, info, start
 
 with Cluster(nodes=2, memory="200MiB") as cluster:
-    cluster.call("tenant", "add", "owner")
+    cluster.call("tenant", "add", "owner", "--weight", 100)
     borrower = start(cluster, 12, 18, 4, 2000, options=("--recovery", "thread"))
     owner = start(cluster, 2, 55, 1, 1000000, options=("--tenant", "owner"))
     suspended = info(cluster, borrower).get("suspended_threads", 0)

@@ -1,6 +1,5 @@
 """The owner keeps half of the memory for good, and the borrower's ring of ranks no longer fits. Its 600 rounds are 15 s of work, and should end in 90.
 With CONTROL=1 there is no owner."""
-# Expected to fail.
 import os
 
 from rig import Cluster, verdict

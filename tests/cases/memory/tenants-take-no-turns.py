@@ -1,6 +1,5 @@
 """A job that recovers as a whole needs more than its tenant's half of the memory. A tenant of equal weight takes its own half, for good.
 The first should still get turns, and so its share of CPU (P4). With CONTROL=1 both fit."""
-# Expected to fail.
 import os
 import time
 

@@ -25,11 +25,13 @@ struct Task {
 #[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(tag = "kind")]
 enum Order {
-    Run {
-        #[serde(flatten)]
-        task: Task,
-        limit: Option<Option<u8>>,
-    },
+    Run { task: Task, limit: Option<Option<u8>> },
+}
+
+#[derive(Deserialize, Serialize)]
+struct Flat {
+    #[serde(flatten)]
+    task: Task,
 }
 
 /// serde reads the sender of a `Count` as part of a `Greet` first, and then drops that.
@@ -77,7 +79,9 @@ fn main() {
         show(Operation::Add(6, 7));
         let task = Task { attempts: 0, values: vec![2, 30, 400] };
         show(task.clone());
-        show(Order::Run { task, limit: Some(None) });
+        show(Order::Run { task: task.clone(), limit: Some(None) });
+        let flat = spawn(|_: Flat| (), Flat { task }).map(drop);
+        println!("{:?}", flat.map_err(|error| error.to_string().contains("flatten")));
         let (sender, numbers) = channel();
         spawn(count, Request::Count(sender, 3)).unwrap();
         println!("{:?}", Vec::from_iter(numbers));

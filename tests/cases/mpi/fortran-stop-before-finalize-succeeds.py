@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Every rank of a Fortran solver gives up with `STOP 'the solver diverged'`, and so never calls `MPI_Finalize`.
 
-Open MPI fails such a run with status 1. Here every MPI error is fatal (S11), and MPI.md lists no such difference.
-Instead the job succeeds, so a job with `--after` runs (Q3). With CONTROL=1 the ranks use `STOP 1`.
+Open MPI fails such a run with status 1. Here every MPI error is fatal, and MPI.md lists no such difference.
+Instead the job succeeds, so a job with `--after` runs. With CONTROL=1 the ranks use `STOP 1`.
 """
 
 import os

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Values of types with serde's attributes must arrive as they were sent: a variant after a skipped one, a list after a field that is not written,
-a flattened field in a tagged enum, and a Sender in an untagged one. A Sender that is not read must not keep its channel open,
-and an untagged value that would change must be refused."""
+a struct in a tagged enum, and a Sender in an untagged one. A Sender that is not read must not keep its channel open,
+and a flattened field, or an untagged value that would change, must be refused."""
 import pathlib
 import shutil
 import subprocess
@@ -21,7 +21,7 @@ program = subprocess.check_output([BIN, "build"], cwd=crate, text=True).strip()
 
 task = "Task { attempts: 0, values: [2, 30, 400] }"
 sent = ["Add(6, 7)", task, f"Run {{ task: {task}, limit: Some(None) }}"]
-right = [value for value in sent for _ in range(2)] + ["[0, 1, 2]", "[Ok(7), Err(Disconnected)]", "Err(true)"]
+right = [value for value in sent for _ in range(2)] + ["Err(true)", "[0, 1, 2]", "[Ok(7), Err(Disconnected)]", "Err(true)"]
 with Cluster(nodes=2, cpus=1) as cluster:
     status, out, err = cluster.call("run", program)
 verdict(status == 0 and out.splitlines() == right, f"status {status}, the values {out.splitlines()}, and {err!r}")

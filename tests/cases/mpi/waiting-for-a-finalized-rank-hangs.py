@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Rank 1 ends as MPI programs do, with `MPI_Finalize` and a return, while rank 0 waits for a message from it.
 
-Waiting for a rank that has ended is an error, and not a hang (S11), and a job that waits says why (C9).
+Waiting for a rank that has ended is an error, and not a hang, and a job that waits says why.
 Instead the job stands still, and is shown as running with no reason. With CONTROL=1 rank 1 omits `MPI_Finalize`.
 """
 

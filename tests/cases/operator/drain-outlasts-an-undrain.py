@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A drain waits for a large file to be copied to a paused node, and somebody undrains its node: once while the command waits for a reply, and once between two of
-its requests. `drain` must fail, and the node must stay undrained (M3)."""
+its requests. `drain` must fail, and the node must stay undrained."""
 import os
 import signal
 import subprocess

@@ -2,7 +2,7 @@
 """The operator drains four of six nodes side by side, a few seconds apart: first the two that hold a finished job's large file, then two more.
 When all four drains have returned 0, their power is cut.
 
-Any number of drained nodes may be switched off together, and a drained node stays empty (M3, M4). But a drain does not count a copy that is on its way to
+Any number of drained nodes may be switched off together, and a drained node stays empty. But a drain does not count a copy that is on its way to
 the node. It returns at once, and the copy is then recorded there and replaces an older one. So both copies end on drained nodes, and the file goes
 with them. The links are slow so that each copy takes seconds, as a full volume's does. With CONTROL=1 each drain returns before the next begins.
 """

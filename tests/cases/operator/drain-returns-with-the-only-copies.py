@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Two of three nodes hold a finished job's large file. The third is rebooting just when the operator drains those two, in order to retire them.
 
-`drain` should return 0 only once the node's copies are elsewhere, so that any number of drained nodes may be switched off together (M3, M4; CHANGELOG).
+`drain` should return 0 only once the node's copies are elsewhere, so that any number of drained nodes may be switched off together (CHANGELOG).
 It may wait or fail until then. Instead both drains return 0 at once, with no copy made and no word said. The drained nodes are switched off,
 and the file is gone with them. With CONTROL=1 the third node stays up.
 """

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""The operator upgrades from 7a560f1 by the changelog's steps. Between step 1, which installs the binary, and step 4, which takes the backup, the controller
+"""The operator upgrades from 0.1.0 by the changelog's steps. Between step 1, which installs the binary, and step 4, which takes the backup, the controller
 crashes, and its unit starts it again. Later the operator goes back, as the changelog says, by restoring that backup.
 
-7a560f1 should then run with the tenants that it had (O9). But the restart ran the new binary, which converted the catalog before any backup was taken, so
-7a560f1 refuses the backup. If the steps change, change their order here. OLD_TIDEWATER names a binary of 7a560f1. With CONTROL=1 nothing crashes.
+0.1.0 should then run with the tenants that it had. But the restart ran the new binary, which converted the catalog before any backup was taken, so
+0.1.0 refuses the backup. If the steps change, change their order here. OLD_TIDEWATER names a binary of 0.1.0. With CONTROL=1 nothing crashes.
 """
 import os
 import shutil
@@ -15,7 +15,7 @@ from upgrade.past_releases import FIRST
 
 OLD, NEW = os.environ.get("OLD_TIDEWATER") or FIRST.binary, rig.BIN
 os.path.exists(OLD) or FIRST.prepare() or rig.skip(FIRST.no_history)
-steps = rig.Path("CHANGELOG.md").read_text().split("### Upgrading from 7a560f1")[1]
+steps = rig.Path("CHANGELOG.md").read_text().split("### Upgrading from 0.1.0")[1]
 is_backup_first = steps.index("backup") < steps.index("Install the new binary")
 
 
@@ -55,4 +55,4 @@ with Cluster(nodes=2) as cluster:
     install(OLD)
     cluster.start("head0")
     is_back = until(has_tenant, 20)
-    verdict(is_back, "7a560f1 runs from the backup" if is_back else f"7a560f1 refuses the backup: {cluster.log('head0').splitlines()[-1]}")
+    verdict(is_back, "0.1.0 runs from the backup" if is_back else f"0.1.0 refuses the backup: {cluster.log('head0').splitlines()[-1]}")

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """One head's etcd cannot run, because another program has its port. A healthy member is then restarted, so the cluster is rebuilt, and both ask for etcd's one
-place for a learner. The healthy one is made the slower. It must still get that place, so that the cluster serves again within seconds (F11)."""
+place for a learner. The healthy one is made the slower. It must still get that place, so that the cluster serves again within seconds."""
 import signal
 import socket
 import time

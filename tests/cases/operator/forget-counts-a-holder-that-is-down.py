@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Both nodes that hold a finished job's large file are down: one is only switched off, and the other has lost its disk. The operator forgets the first.
 
-`forget` should need `--force`, since that node may have the last good copy (O5). It is accepted, because the other holder is counted although it is down.
-When the forgotten node starts again, with its disk whole, it is told to delete the file. This is K2, for large files. With CONTROL=1 nothing is forgotten.
+`forget` should need `--force`, since that node may have the last good copy. It is accepted, because the other holder is counted although it is down.
+When the forgotten node starts again, with its disk whole, it is told to delete the file. With CONTROL=1 nothing is forgotten.
 """
 from operator_rig import (
     CONTROL,

@@ -2,7 +2,7 @@
 # Needs root.
 """One of three heads has a nearly full disk, and is restarted, so its etcd member cannot rejoin. Later one of the two healthy heads is restarted too.
 
-All three machines are then up, and two have sound disks with room, so the cluster should serve again within seconds (F11, O10; OPERATIONS: "until all
+All three machines are then up, and two have sound disks with room, so the cluster should serve again within seconds (OPERATIONS: "until all
 three machines are back, with whatever disks"). Instead the full member takes etcd's one place for a learner, over and over, and never uses it. The
 healthy member joins only if it happens to ask between two of those tries. Until then, at times for over 90 s, there is no quorum and all threads stay frozen.
 With CONTROL=1 the disk has room.

@@ -2,7 +2,7 @@
 """A head of three dies, and its replacement, under the same name, gets another IP address. The operator puts that address in every flag, and restarts
 the other controllers. `health --wait` returns 0, and one more head is switched off.
 
-`health` exits 0 only if a machine may be lost (O2, O4, F2). But etcd still counts the dead head, as a fourth voter, and nothing shows that.
+`health` exits 0 only if a machine may be lost. But etcd still counts the dead head, as a fourth voter, and nothing shows that.
 So the one loss stops the whole cluster. With CONTROL=1 the replacement has the old address.
 """
 import time

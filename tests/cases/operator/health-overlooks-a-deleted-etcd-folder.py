@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One etcd member's folder is emptied while it runs, as when the operator clears the wrong head. `health` is asked, and another head is then replaced.
 
-`health` exits 0 only if a machine may be lost (O2), and it does notice a controller's deleted folder. But it counts the member, which now has only
+`health` exits 0 only if a machine may be lost, and it does notice a controller's deleted folder. But it counts the member, which now has only
 unlinked files. After the replacement and that member's restart the catalog never comes back. With CONTROL=1 no folder is emptied.
 """
 import time

@@ -2,7 +2,7 @@
 # Needs root.
 """A finished job's large file lies on two nodes. The disk of one meets an error, and ext4 turns read-only, while that node stays up.
 
-`health` should not say that a machine may be lost until the copy has been made again, as it would not for a checkpoint (O2, F17). But the disk of a node
+`health` should not say that a machine may be lost until the copy has been made again, as it would not for a checkpoint. But the disk of a node
 that holds only volumes is never probed. `health --wait` returns 0, the operator replaces the other machine, and `fetch` can no longer get the file.
 With CONTROL=1 the disk stays well.
 """

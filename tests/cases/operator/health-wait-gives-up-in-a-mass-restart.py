@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Every node declares a rack, and all of them reboot while `health --wait --rack` waits.
 
-It should return only once a rack may be lost, something is lost, or no wait can help, with status 0, 1 or 2 (O2; `help health`).
+It should return only once a rack may be lost, something is lost, or no wait can help, with status 0, 1 or 2 (`help health`).
 Instead it fails with 125 as soon as no node is up, and says to start each with --rack. With CONTROL=1 it is asked without --rack.
 """
 import threading

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A node crashes once and its threads are restored. Later the leader is restarted, while Prometheus scrapes the counters.
 
-The metrics show the cluster's state (O12), and `tidewater_recoveries_total` is to be watched "for machines that fail". A new leader starts from the
+The metrics show the cluster's state, and `tidewater_recoveries_total` is to be watched "for machines that fail". A new leader starts from the
 living nodes' totals. That is a fall, which Prometheus takes for a reset, so it counts all their old recoveries as new. With CONTROL=1 the leader stays.
 """
 import re

@@ -2,7 +2,7 @@
 """A lone controller is started by mistake on an old copy of its folder, such as its last backup. A job with a large file was running then, and still is.
 The operator sees `leads from another catalog` in the nodes' logs, and puts the right folder back.
 
-Nodes should delete nothing on the word of an old catalog, so that jobs go on when the right one is back (F12; OPERATIONS, When something is wrong).
+Nodes should delete nothing on the word of an old catalog, so that jobs go on when the right one is back (OPERATIONS, When something is wrong).
 They do keep their checkpoints. But they delete both copies of every volume that the old catalog has heard of and no longer wants, so the
 job fails, and its file is lost for good. With CONTROL=1 the controller is restarted as often, but always on its own folder.
 """

@@ -2,7 +2,7 @@
 """The nodes are stopped, and started on their own folders with certificates of other names, as when machines are renamed or get the wrong keys.
 Some seconds later the operator gives them their old certificates back.
 
-No disk was lost, so a finished job's large file and a running job's checkpoint should still be there (F1, F5, F17, B15). A node could refuse
+No disk was lost, so a finished job's large file and a running job's checkpoint should still be there. A node could refuse
 a folder that another name wrote. Instead each joins as new and deletes what it holds. With CONTROL=1 the new certificates have the old names.
 """
 import time

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A head is given up for dead, and replaced at a new address by the steps in OPERATIONS. Later its power comes back, and its services start with their old flags.
 
-Machines may "crash ... and return" (F1), and any one may be lost (F2). So the old etcd member must not remove the new one.
+Machines may "crash ... and return", and any one may be lost. So the old etcd member must not remove the new one.
 With CONTROL=1 the old head stays off.
 """
 import shutil

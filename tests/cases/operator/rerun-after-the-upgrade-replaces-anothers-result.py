@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Under 8d25f939 task 0 of an array publishes `result`, and task 1 fails. After the upgrade the user runs task 1 again.
+"""Under 0.2.0 task 0 of an array publishes `result`, and task 1 fails. After the upgrade the user runs task 1 again.
 
-"A task no longer replaces a file that another index has published, even in an earlier array" (CHANGELOG; D6). But task 0's result is replaced.
+"A task no longer replaces a file that another index has published, even in an earlier array" (CHANGELOG). But task 0's result is replaced.
 With CONTROL=1 the new release runs both arrays, with the same restart.
 """
 

@@ -2,7 +2,7 @@
 """An array is at work, and its first task has long succeeded, when three heads are backed up by the steps in OPERATIONS. The last head's controller stops
 3 s before its etcd member does. The backup is later restored by those steps.
 
-The finished task's file is in all three archives, and should come back (O7). But the last archive's catalog names a longer output than any archive has.
+The finished task's file is in all three archives, and should come back. But the last archive's catalog names a longer output than any archive has.
 So the array's whole output counts as lost. With CONTROL=1 the array is suspended during the backup.
 """
 import subprocess
@@ -38,5 +38,6 @@ with Cluster(nodes=2, heads=3, cpus=2) as cluster:
     print(cluster.call("health", "--wait")[1])
     fault = fetch_fault(cluster, f"{array}_0", 1)
     cluster.call("fetch", array)
-    fault or (SCRATCH / "result").exists() or verdict(False, "a fetch of the whole array left out the finished task's file")
+    # It has the plain name only if no other task's file has survived.
+    fault or (SCRATCH / "result.task-0").exists() or (SCRATCH / "result").exists() or verdict(False, "a fetch of the whole array left out the finished task's file")
     verdict(not fault, f"after the restore, for a task that ended before the backup, {fault}" if fault else "the finished task's file came back")

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A job writes a file of 64 MiB and succeeds. The operator takes a backup, and later restores it, by the steps in OPERATIONS.
 
-The file lies only on the nodes, and must come back (O7): when the nodes still have their disks, when only the archives are left, and when each archive
+The file lies only on the nodes, and must come back: when the nodes still have their disks, when only the archives are left, and when each archive
 is unpacked on another node. Removing the job must then free the disks.
 """
 import shutil

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """After a backup, both copies of a large file are lost while the nodes keep files of its name: their disks are replaced by empty ones,
-or both copies rot. The restore must bring the file back (O7)."""
+or both copies rot. The restore must bring the file back."""
 from backups import back_up, restore
 from operator_rig import fetch_fault, finished_job, nodes_with_volumes
 from rig import Cluster, cannot_tell, until, verdict

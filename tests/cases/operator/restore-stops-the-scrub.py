@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """After a backup, 300 tasks each leave a large file. The backup is restored by the steps in OPERATIONS. Later one copy of a file from the backup rots.
 
-"A lost or rotten copy is made again" (F17). So the scrub must get past the volumes that the restored catalog does not know.
+"A lost or rotten copy is made again". So the scrub must get past the volumes that the restored catalog does not know.
 """
 import time
 

@@ -2,7 +2,7 @@
 """In a cluster with cells (over 128 nodes, or `--cell-nodes 1` here) the leading head freezes for some seconds, and is restarted. Later, with all three heads
 well, the operator stops nodes one at a time with SIGTERM, and runs `health --wait` before each.
 
-Each node should drain itself, and no thread should restart (M5, O8). But a node whose last direct call to a controller failed, and which has been served
+Each node should drain itself, and no thread should restart. But a node whose last direct call to a controller failed, and which has been served
 by a lease proxy ever since, takes all that time for silence. It exits at once, saying "no controller answers", and its threads go back to their checkpoints.
 With CONTROL=1 the head is restarted without freezing first.
 """

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """After a power cut two nodes come up for some seconds on each other's disks, as when volumes are attached in another order. The operator puts that right.
 
-No disk was lost or copied, so a finished job's large file should still be there (F1, F5, F17), as it is after a controller's wrong disk (F12).
+No disk was lost or copied, so a finished job's large file should still be there, as it is after a controller's wrong disk.
 A node could refuse a folder that is another's. Instead each deletes the files that it finds there. With CONTROL=1 each has its own disk throughout.
 """
 import time

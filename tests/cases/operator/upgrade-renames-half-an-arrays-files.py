@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An array publishes `parts/.done-INDEX` in a folder that Tidewater made for it. The cluster is upgraded when one of its two tasks has ended.
 
-An upgrade keeps running jobs and their answers (O9, D5). But the new release takes the array's own folder for the user's, and renames the later task's
+An upgrade keeps running jobs and their answers. But the new release takes the array's own folder for the user's, and renames the later task's
 file. The array succeeds with half its results under other names. With CONTROL=1 the new release runs the whole array, with the same restart.
 """
 

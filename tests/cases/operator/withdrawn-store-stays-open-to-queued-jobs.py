@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The administrator takes a shared folder off a tenant's list, while a job of that tenant waits in the queue and has never started.
 
-A tenant reaches only the stores that are listed for it, and "nodes check that list on every request" (I10; SECURITY, Tenants' stores).
+A tenant reaches only the stores that are listed for it, and "nodes check that list on every request" (SECURITY, Tenants' stores).
 Instead the job starts later, lists and reads a file that was made after the folder was withdrawn, and replaces another there.
 With CONTROL=1 the folder is withdrawn before the job is submitted.
 """

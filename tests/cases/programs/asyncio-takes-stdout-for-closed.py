@@ -2,7 +2,7 @@
 """A Python program writes four lines to its standard output through asyncio's `connect_write_pipe`.
 
 asyncio takes a writing end that is readable for one whose reader has gone. A job's standard output is always shown as
-readable, so all but the first line are dropped, with status 0 and no word. Promises F4, N6 and N15.
+readable, so all but the first line are dropped, with status 0 and no word.
 """
 from as_job import PYTHON, run, write
 from rig import verdict

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A program's child asks with `PR_SET_PDEATHSIG` to die with its parent, and searches until then. The parent succeeds after a second.
 
-As a job the request fails with EINVAL and no notice. The child runs on, and so the job never ends. Promises N20 and N15.
+As a job the request fails with EINVAL and no notice. The child runs on, and so the job never ends.
 """
 from as_job import compile_c, run
 from rig import verdict

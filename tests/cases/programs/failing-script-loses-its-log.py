@@ -2,7 +2,7 @@
 """A script logs through `exec > >(tee run.log) 2>&1`, as batch scripts often do. A step fails, and it prints why and exits with 3.
 
 Natively both the output and run.log end with that line. As a job `tee` is ended before it has had a turn, so the line
-that says what went wrong is lost from both, and nothing says so. With `exit 0` the job keeps it. Promises F4 and N13.
+that says what went wrong is lost from both, and nothing says so. With `exit 0` the job keeps it.
 """
 from as_job import run, shipping
 from rig import SCRATCH, verdict

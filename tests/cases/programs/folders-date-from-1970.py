@@ -2,7 +2,7 @@
 """A job is given `--input data/raw/a.csv`, writes a result in `data`, and packs that folder with `shutil.make_archive(..., "zip")`.
 
 A folder that only an input's path implies has the time 0, which a ZIP file cannot hold, so the job fails. So has a
-folder of an image. Promises N12 and N2.
+folder of an image.
 """
 from as_job import PYTHON, run, write
 from rig import SCRATCH, verdict

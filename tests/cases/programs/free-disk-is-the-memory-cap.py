@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Under `--memory 128MiB`, a program checks that its folder has room for 300 MiB, as many do before they start.
 
-`statvfs` reports the free memory, so the check says no, though such a file can be written. Promise N10.
+`statvfs` reports the free memory, so the check says no, though such a file can be written.
 """
 from as_job import PYTHON, run, write
 from rig import verdict

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""`lseek` and `stat` must show all of 200 holes in a file, and those of 40 files."""
+"""`lseek` and `stat` must show all of 10,000 holes in a file, those of 40 files, and those that a mapping has left."""
 from linux_corners import compare
 
-compare("many-holes", "many-sparse-files")
+compare("many-holes", "vast-numbers-of-holes", "many-sparse-files", "mapped-holes")

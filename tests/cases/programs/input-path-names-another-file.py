@@ -2,7 +2,7 @@
 """A job compares a table with its backup: `--input data/a.csv --input backup/data`, and `cat data/a.csv backup/data/a.csv`.
 
 The folder's base name `data` takes over the path `data/a.csv`, so the job reads the backup twice, with status 0 and no
-notice. It must read the file that was named by that path, or be refused. Promise N12.
+notice. It must read the file that was named by that path, or be refused.
 """
 from as_job import run, write
 from rig import SCRATCH, verdict

@@ -2,7 +2,7 @@
 """A job is given `--input data/a.csv --input data/b.csv`, and counts the rows of every table below its folder with `find`.
 
 Each input also shows in the listing under its base name, as a second plain file. So a walk reads every input twice,
-and the count is doubled, with status 0 and no notice. Promise N12.
+and the count is doubled, with status 0 and no notice.
 """
 from as_job import run, shipping, write
 from rig import SCRATCH, verdict

@@ -2,7 +2,7 @@
 """An input folder has two runs, and a symbolic link `latest` to the second. A job counts the rows in it with `find -type f`.
 
 Natively `find` and `os.walk` pass over the link. In a job it is a real folder with a copy of each file, so the second
-run is counted twice, with status 0 and no notice. Promise N12.
+run is counted twice, with status 0 and no notice.
 """
 from as_job import run, shipping, write
 from rig import SCRATCH, verdict

@@ -2,7 +2,7 @@
 """A script walks a small folder with `os.scandir`, adds up each file, and renames it to mark it as done.
 
 On a tmpfs and on ext4 each file is seen once. As a job, the listing also returns names that were made after it began,
-so files are counted twice or more, with status 0 and no notice. Promise N9.
+so files are counted twice or more, with status 0 and no notice.
 """
 from as_job import PYTHON, run, write
 from rig import verdict

@@ -2,7 +2,7 @@
 """A script waits for a background step with `while [ -d /proc/$pid ]`, and then reads what the step wrote.
 
 `/proc/PID/stat` exists in a job, but its folder does not, so the living process looks dead. The script goes on at once
-with a partial file, with status 0 and no notice. Promises N15 and N20.
+with a partial file, with status 0 and no notice.
 """
 from as_job import run, shipping
 from rig import verdict

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A Python script makes a `multiprocessing.Lock` for each of 5,000 bins. Each is a shared mapping of one page.
 
-A job refuses the 4,097th with ENOMEM, though memory is free. No notice or document names that limit. Promises N7 and N3.
+A job refuses the 4,097th with ENOMEM, though memory is free. No notice or document names that limit.
 """
 from as_job import PYTHON, run, write
 from rig import verdict

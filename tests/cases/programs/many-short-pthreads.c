@@ -7,7 +7,7 @@
 
 static sem_t done, shifts;
 static volatile int is_over;
-static int shared_tasks, refusals;
+static _Atomic int shared_tasks, refusals;
 
 static void *task(void *_) { sem_post(&done); return NULL; }
 static void *endless(void *_) { for (;;) sched_yield(); }

@@ -2,7 +2,7 @@
 """A script builds a summary of a file with `make`, changes that file through `numpy.memmap`, and runs `make` again.
 
 On a tmpfs the store moves the file's time on, and the summary is made again. As a job the time stays, so `make` keeps
-the stale summary, which is delivered with status 0 and no notice. Promises N9 and N22.
+the stale summary, which is delivered with status 0 and no notice.
 """
 import hashlib
 

@@ -2,7 +2,7 @@
 """A static program write-protects a global table, and copies the pages that then fault, as an incremental saver or collector does.
 
 As a job, `mprotect(PROT_READ)` on the program's own data returns 0 and does nothing. No write is noticed, and the copy
-is stale, with status 0 and no notice. Promises N20 and N15.
+is stale, with status 0 and no notice.
 """
 from as_job import compile_c, run
 from rig import verdict

@@ -2,7 +2,7 @@
 """A case's folder is an input, and has the results of an earlier run. The job writes over one with `cp`, and over a private one with `>`.
 
 On Linux a file that is written over keeps its mode. As a job the first is delivered with mode 0000, so that its owner
-cannot read it, and the private one becomes readable by all. The status is 0, with no notice. Promises N9, N12 and C7.
+cannot read it, and the private one becomes readable by all. The status is 0, with no notice.
 """
 import os
 

@@ -9,7 +9,7 @@ empty.mkdir()
 with Cluster(nodes=2) as cluster:
     for fact in ("files", "rest"):
         want = subprocess.check_output([program, fact], input=b"header\nbody\n", cwd=empty).decode()
-        status, got, _ = cluster.call("run", program, "--", fact, input=b"header\nbody\n")
+        status, got, _ = cluster.call("run", program, "--", fact, input=b"header\nbody\n", cwd=empty)
         if (status, got) != (0, want):
             wrong.append(f"`{fact}` is {got.strip()} and not {want.strip()}, with status {status}")
     verdict(not wrong, "; ".join(wrong) or "both are as in a native run")

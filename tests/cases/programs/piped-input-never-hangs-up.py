@@ -2,7 +2,7 @@
 """A program polls the input that is piped into it, reads while there is POLLIN, and stops at a bare POLLHUP.
 
 At the end of a pipe Linux gives POLLHUP alone. A job's piped input shows POLLIN for ever and never POLLHUP, so the
-program spins without end. Promises N6 and N15.
+program spins without end.
 """
 import subprocess
 

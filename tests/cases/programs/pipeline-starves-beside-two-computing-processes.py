@@ -3,7 +3,7 @@
 
 On one core of Linux the pipeline takes a tenth of a second. As a job, it gets one turn of 64 KiB for each turn of both
 searches, and theirs grow by a quarter each time, up to five minutes. So it would take many hours, and `timeout` kills it.
-PROGRAMS.md allows such turns only "if the others only compute too". Promises N15 and N16.
+PROGRAMS.md allows such turns only "if the others only compute too".
 """
 import os
 

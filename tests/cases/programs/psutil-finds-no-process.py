@@ -2,7 +2,7 @@
 """A Python script asks psutil for its own memory, as each of joblib's workers does whenever psutil is installed.
 
 As a job psutil raises NoSuchProcess for the process that asks, and no notice says why. So scikit-learn with `n_jobs=2`
-dies with TerminatedWorkerError. Promise N3.
+dies with TerminatedWorkerError.
 """
 from as_job import PYTHON, natively, run, write
 from rig import skip, verdict

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""Rank 0 writes a file, and after a barrier rank 1 looks for it. Under `mpirun` in a shared folder it is there."""
+"""Rank 0 writes a file, and after a barrier rank 1 looks for it. As PROMISES.md says, it is absent, as on a node's own disk,
+and a rank that fails for want of it is told why."""
 from rig import SCRATCH, Cluster, build, verdict
 
 (SCRATCH / "handover.c").write_text("""
@@ -14,9 +14,10 @@ int main(int argc, char **argv) {
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     if (rank == 0) close(creat("note", 0600));
     MPI_Barrier(MPI_COMM_WORLD);
-    if (rank == 1) puts(access("note", F_OK) ? "absent" : "present");
-    return MPI_Finalize();
+    int is_absent = open("note", O_RDONLY) < 0;
+    if (rank == 1) puts(is_absent ? "absent" : "present");
+    return MPI_Finalize() || is_absent;
 }""")
 with Cluster(nodes=2) as cluster:
-    status, out, _ = cluster.call("run", "-n", 2, build(SCRATCH / "handover.c"))
-verdict((status, out) == (0, "present\n"), f"status {status}, and the file was {out.strip()}")
+    status, out, err = cluster.call("run", "-n", 2, build(SCRATCH / "handover.c"))
+verdict((status, out) == (1, "absent\n") and "another rank wrote" in err, f"status {status}, the file was {out.strip()}, and {err!r}")

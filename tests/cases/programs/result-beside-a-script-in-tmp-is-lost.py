@@ -2,7 +2,7 @@
 """A project lies in a folder under /tmp. Its script does `cd "$(dirname "$0")"`, writes a result, and is run as `./run.sh`.
 
 In a job `$0` is the absolute path, so the script leaves /job for its shipped folder. That is said to be read-only, but
-under /tmp it is scratch. The write succeeds, and the job ends with status 0, no file and no notice. Promises N2 and C2.
+under /tmp it is scratch. The write succeeds, and the job ends with status 0, no file and no notice.
 """
 import subprocess
 import tempfile

@@ -2,7 +2,7 @@
 """A script writes a file of 4 MB, maps its second half for writing and all of it for reading, both shared, and fills that half.
 
 The reading view must show the stores. It is a copy and shows zeros, with status 0. The notice about such copies is not
-given, since no `write` was called. Promise N22; this is K19 without its notice.
+given, since no `write` was called.
 """
 from as_job import PYTHON, run, write
 from rig import verdict

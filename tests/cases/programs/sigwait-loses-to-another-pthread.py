@@ -2,7 +2,7 @@
 """A program's first OS thread blocks SIGCHLD and waits for it with `sigtimedwait`. A library's idle thread has not blocked it.
 
 Linux gives the signal to the first thread, which waits for it. A job picks the idle one, which ignores it, so the wait
-times out, or never ends if it has no timeout. Promise N15.
+times out, or never ends if it has no timeout.
 """
 from as_job import PYTHON, run, write
 from rig import verdict

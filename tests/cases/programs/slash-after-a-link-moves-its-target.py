@@ -2,7 +2,7 @@
 """A script runs `mv current/ old`, where `current` is a symbolic link to a folder, as a glob such as `*/` spells it.
 
 Linux refuses with ENOTDIR. A job renames the folder that the link leads to, so its files are delivered under another
-name. `rmdir link/` likewise removes the target. Promise N9.
+name. `rmdir link/` likewise removes the target.
 """
 from as_job import run, shipping
 from rig import SCRATCH, verdict

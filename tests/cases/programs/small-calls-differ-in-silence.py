@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Seven valid calls must get Linux's answers, or a notice. Each gets another answer in silence, and PROGRAMS.md lists none. Promise N20."""
+"""Seven valid calls must get Linux's answers, or a notice. Each gets another answer in silence, and PROGRAMS.md lists none."""
 from as_job import compile_c, natively, run
 from rig import SCRATCH, verdict
 

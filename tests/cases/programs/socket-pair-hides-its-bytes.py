@@ -2,7 +2,7 @@
 """A program sends five bytes over a pair of sockets, and the other end asks for them in three ordinary ways.
 
 Each answer must be Linux's. As a job `FIONREAD` says that there are none, `shutdown(SHUT_RD)` throws them away, and an
-edge-triggered epoll never reports a reply that comes after a half-close. No notice is given. Promises N15 and N20.
+edge-triggered epoll never reports a reply that comes after a half-close. No notice is given.
 """
 from as_job import PYTHON, run, write
 from rig import verdict

@@ -2,7 +2,7 @@
 """A Python child sends a result of 90 kB through `multiprocessing.Pipe()`, and its parent joins it and then receives.
 
 That is a pair of sockets, which holds about 200 KiB on Linux, so the script ends at once. As a job the pair holds
-64 KiB, and the job hangs for ever. Promises N3 and N15.
+64 KiB, and the job hangs for ever.
 """
 from as_job import PYTHON, run, write
 from rig import verdict

@@ -19,9 +19,12 @@ int main(void) {
 old = SCRATCH / "old/log.txt"
 old.parent.mkdir()
 old.write_text("earlier\n")
+one, other = SCRATCH / "one", SCRATCH / "other"
+one.mkdir()
+other.mkdir()
 with Cluster(nodes=2, cpus=1) as cluster, open(old) as redirected:
     program = build(source)
-    if cluster.call("run", program, stdin=redirected)[:2] != (0, "0 files\n"):
+    if cluster.call("run", program, stdin=redirected, cwd=one)[:2] != (0, "0 files\n"):
         cannot_tell("it fails with a redirection too")
-    status, out, err = cluster.call("run", "--stdin", old, program)
+    status, out, err = cluster.call("run", "--stdin", old, program, cwd=other)
 verdict((status, out) == (0, "0 files\n"), f"status {status}, and it saw {out.strip()}. {' '.join(err.split())}")

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Runs alone.
 """A pthread computes until it is told to stop. Another sleeps sixty times for 10 ms, and then tells it. The job must finish within a minute.
 So the turns of the one that computes must not keep growing."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *

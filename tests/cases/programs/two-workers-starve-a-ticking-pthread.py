@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Runs alone.
 """Two pthreads each compute until they are told to stop. A third sleeps forty times for 10 ms, and then tells them. The job should finish
 within a minute, as it does with one of them."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *

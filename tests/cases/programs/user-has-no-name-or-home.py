@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A Python script asks for its user's home and name, as `import matplotlib` does for the first.
 
-A job has no HOME, and its user 1000 has no entry in /etc/passwd, so both raise. No notice or document says what to do. Promises N1 and N3.
+A job has no HOME, and its user 1000 has no entry in /etc/passwd, so both raise. No notice or document says what to do.
 """
 from as_job import PYTHON, run, write
 from rig import verdict

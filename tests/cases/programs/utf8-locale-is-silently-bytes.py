@@ -2,7 +2,7 @@
 """A job is given LANG=C.UTF-8, as most containers set it, and counts and edits text with `wc`, `sed`, `grep` and bash.
 
 It must give the native answers, or say on standard error that the locale is missing, as it does for any other locale.
-It works on bytes instead, with status 0 and no notice. Promises N1 and N20.
+It works on bytes instead, with status 0 and no notice.
 """
 from as_job import natively, run, shipping
 from rig import skip, verdict

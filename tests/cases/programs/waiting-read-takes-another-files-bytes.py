@@ -3,7 +3,6 @@
 
 `destroy` closes the pipe, and the file gets its number. On Linux the waiting `read` keeps the pipe, and sees its end.
 As a job, that `read` starts again on the file and takes 8 KiB of it, so the count is short, with status 0 and no notice.
-Promises N15 and N16.
 """
 import shutil
 import subprocess

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-"""As crash-of-both-ranks-loses-unsaved-files.py, but the sender computes for 45 s before it answers. Its replay is not waited for, and the file is lost."""
-# Expected to fail.
+"""As crash-of-both-ranks-loses-unsaved-files.py, but the sender computes for 45 s before it answers. Its replay must be waited for."""
 from pathlib import Path
 
 from held_disks import (

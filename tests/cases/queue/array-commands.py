@@ -28,7 +28,7 @@ with Cluster(nodes=2, cpus=2) as cluster:
     folder = SCRATCH / "files"
     code, _, err = cluster.call("run", "--array", "1-7:2,10", "--name", "some", "--output-dir", folder, TASK, "--", "write", 0, "write", 1, "fail", 5)
     demand(code == 20 and "2 of 5 tasks failed" in err, f"an array with two failures gave {code} and {err!r}")
-    wanted = {f"own.{it}": str(it) for it in (1, 3, 5, 7, 10)} | {"same": "1"} | {f"same.task-{it}": str(it) for it in (3, 5, 7, 10)}
+    wanted = {f"own.{it}": str(it) for it in (1, 3, 5, 7, 10)} | {f"same.task-{it}": str(it) for it in (1, 3, 5, 7, 10)}
     expect("the files", {it.name: it.read_text() for it in folder.iterdir()}, wanted)
     [some] = [it["id"] for it in cluster.listing("jobs", "--name", "some")]
     expect("the failed tasks", [it["task"] for it in cluster.listing("jobs", some, "--state", "failed")], [5, 10])

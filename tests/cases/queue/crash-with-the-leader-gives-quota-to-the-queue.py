@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A job keeps its quota through a crash (CHANGELOG; F1, F9), also if the machine that crashes has the leader too.
+"""A job keeps its quota through a crash (CHANGELOG), also if the machine that crashes has the leader too.
 
 As crash-gives-a-jobs-quota-to-the-queue.py, but the leader dies with the node, within 5 s of the allocation. CONTROL=1 kills only the node."""
 from queue_common import CONTROL, STEPS, info, must

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A queued job starts small, grows to most of the cluster, and is suspended for another tenant's endless array. It should still end."""
 from batch_jobs import TASK, info, status
 from rig import Cluster, cannot_tell, until, verdict

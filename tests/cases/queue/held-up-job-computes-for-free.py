@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A job must not escape `--time` by keeping one thread waiting, nor be ended for only waiting (Q4).
+"""A job must not escape `--time` by keeping one thread waiting, nor be ended for only waiting.
 
 Two tenants' first jobs hold most of their quotas. In a later job of each, with `--time 5s`, rank 0 waits for that quota. In one of them rank 1 computes
 meanwhile, so it should end with 124. The other should succeed once the quota is free."""

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A job that waits for memory must say why (C9), and `--time` must not count the wait (Q4).
+"""A job that waits for memory must say why, and `--time` must not count the wait.
 
 A job holds 200 of its tenant's 300 MiB when its node crashes. It is restored, gets past all that it had done, and frees the memory. A second job of
 0.1 s then asks for 150 MiB, of 298 free. It is shown as running, with no reason, and is ended with 124 by `--time 10s`.

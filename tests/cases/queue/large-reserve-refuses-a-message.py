@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A thread's messages can use what it has reserved and does not use (Q5, S1; QUEUE.md, `--reserve`).
+"""A thread's messages can use what it has reserved and does not use (QUEUE.md, `--reserve`).
 
 Two ranks each reserve 400 MiB of a node's 456, use 64, and pass one message of 64 MiB. CONTROL=1 leaves out `--reserve`."""
 from queue_common import CONTROL, STEPS

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Queued jobs that each fit the quota alone must all succeed, and one that does not must be refused (Q1, P4).
+"""Queued jobs that each fit the quota alone must all succeed, and one that does not must be refused (P4).
 
 A tenant has 400 MiB. It queues eight separate jobs that allocate 150 MiB, and one that allocates 450 MiB. Nothing is known of their sizes, so all start."""
 from queue_common import STEPS, must

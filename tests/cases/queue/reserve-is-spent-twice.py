@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Requests beyond quota are refused, and not overcommitted (B20, N7).
+"""Requests beyond quota are refused, and not overcommitted.
 
 Two ranks reserve 350 MiB each of a quota of 700, on nodes of 512 MiB. Each has 200 MB of unreceived mail, which borrows from its reserve, and then
 allocates 340 MiB too. CONTROL=1 leaves out `--reserve`."""

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`--time` must not count the time for which a job stands still because nodes are away (Q4, F1).
+"""`--time` must not count the time for which a job stands still because nodes are away.
 
 A job of three ranks needs about 6 s, and has `--time 20s`. Rank 0's node and its checkpoint's other holder lose power for 30 s and return.
 Meanwhile another rank, on a third node, only waits for rank 0's message. QUEUE.md says that time on a silent node does not count, so the job

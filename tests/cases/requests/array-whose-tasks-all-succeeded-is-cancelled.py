@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """An array is cancelled while its last task, which has finished, is publishing. That task still succeeds, as a plain job would.
 
-An array exits with 0 if all its tasks succeeded (Q9), and a cancelled job publishes nothing. This one has published everything,
+An array exits with 0 if all its tasks succeeded, and a cancelled job publishes nothing. This one has published everything,
 gives 130, and fails the job that waits for it. CONTROL=1 leaves out the cancel.
 """
 import os
+from glob import glob
 
 from rig import SCRATCH, Cluster, build, cannot_tell, until, verdict
 
@@ -17,7 +18,8 @@ with Cluster() as cluster:
     cluster.call("tenant", "set", "default", "--stores", shared.as_uri())
     array = cluster.detach("--array", 0, "--output", shared.as_uri(), program)
     second = cluster.detach("--after", array, "true")
-    if not until(lambda: list(shared.glob(".tidewater-*.partial/*")) or list(shared.glob("[0-9]*")), 20):
+    # Unlike Path.glob, this passes over a folder that goes while it looks.
+    if not until(lambda: glob(f"{shared}/.tidewater-*.partial/*") or glob(f"{shared}/[0-9]*"), 20):
         cannot_tell("it did not begin to publish")
     if not os.environ.get("CONTROL"):
         cluster.call("cancel", array)

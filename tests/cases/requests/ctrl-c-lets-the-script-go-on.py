@@ -3,7 +3,7 @@
 
 Ctrl-C ends a script that runs any ordinary program. But `run` exits with 130 instead of dying of the signal, so bash takes the
 interrupt as handled. The script starts its next job on the half-written file, publishes that over the good result, and exits
-with 0 (C4). CONTROL=1 runs the first step without Tidewater.
+with 0. CONTROL=1 runs the first step without Tidewater.
 """
 import os
 import signal

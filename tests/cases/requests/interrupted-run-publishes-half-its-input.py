@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A user presses Ctrl-C in `producer | script`, where the script calls `run --output`. The cluster is 150 ms away.
 
-Ctrl-C cancels a `run` (C4), and a cancelled job publishes nothing (D5). But `run` is then copying the inherited pipe for its
+Ctrl-C cancels a `run`, and a cancelled job publishes nothing. But `run` is then copying the inherited pipe for its
 second start. The Ctrl-C ends the producer, and `run` takes that for the end of the input. It submits a new job after the
 interrupt, whose answer for half the input replaces the good one. CONTROL=1 gives `--stdin -`, so there is no second start.
 """

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A connection stalls as `suspend` or `resume` sends its request. The command repeats it on another, and succeeds.
 
-The user then gives the opposite command, which returns too, and the stalled connection recovers. Any request may be repeated (F5),
-`resume` lets a job go on, and `suspend` keeps it on disk (M8). But the resumed job goes back on disk for good, and the
+The user then gives the opposite command, which returns too, and the stalled connection recovers. Any request may be repeated,
+`resume` lets a job go on, and `suspend` keeps it on disk. But the resumed job goes back on disk for good, and the
 suspended one runs. CONTROL=1 loses the stalled bytes instead.
 """
 import time

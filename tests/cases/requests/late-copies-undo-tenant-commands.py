@@ -2,7 +2,7 @@
 """A connection stalls as `tenant set`, `revoke`, `remove` or `add` sends its request. Each repeats it on another, and succeeds.
 
 The operator goes on to the next command, which is confirmed. Then the stalled connections recover. What the API confirms is durable,
-and any request may be repeated (F5). But the old copies lift a new quota, void a new token, delete a new tenant, and bring
+and any request may be repeated. But the old copies lift a new quota, void a new token, delete a new tenant, and bring
 back a removed one. CONTROL=1 loses the stalled bytes instead.
 """
 import time

@@ -2,7 +2,7 @@
 """A connection stalls as `run` submits its job. It repeats the request on another, and the job runs and publishes.
 
 The user removes the job, and runs a corrected one, which succeeds. Then the stalled connection recovers. Any request may be
-repeated, and what is confirmed is durable (F5, D5). But `rm` has freed the key, so the old job runs a second time with nobody
+repeated, and what is confirmed is durable. But `rm` has freed the key, so the old job runs a second time with nobody
 attached, and replaces the corrected result. CONTROL=1 loses the stalled bytes instead.
 """
 from late_copy import Stall

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A connection stalls as `run` submits its job. It repeats the request on another, is refused for quota, and exits with 125.
 
-A refused job must not run (B20, C2, F5), since its script submits it again. But a refusal is not kept with its key. The quota
+A refused job must not run, since its script submits it again. But a refusal is not kept with its key. The quota
 comes free, the stalled connection recovers, and the job starts with nobody attached. CONTROL=1 loses the stalled bytes instead.
 """
 from late_copy import Stall

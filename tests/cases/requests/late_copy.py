@@ -11,10 +11,14 @@ from rig import SCRATCH, cannot_tell
 class Stall:
     """Holds back the `nth` request, counted from 1, of over `least` bytes, until `recover`. With CONTROL=1 it is then lost instead.
 
-    It goes by the lengths of TLS records. The handshake's last one is shorter than any request."""
+    It goes by the lengths of TLS records. The handshake's last one is shorter than any request.
+    A request that fills a record is an upload, and is not counted. The folder gets so many names that a job's view is one of those."""
 
     def __init__(self, cluster, nth=1, least=100):
         self.cluster, self.left, self.least = cluster, nth, least
+        self.is_uploading = False
+        for number in range(600):
+            (SCRATCH / f"{number:060}").touch()
         self.stalled, self.recovers = threading.Event(), threading.Event()
         listener = socket.create_server(("127.0.0.1", 0))
         port = listener.getsockname()[1]
@@ -31,13 +35,15 @@ class Stall:
     def _replies(self, client, server):
         with contextlib.suppress(OSError):
             while data := server.recv(65536):
+                self.is_uploading = False
                 client.sendall(data)
 
     def _requests(self, client, server):
         with contextlib.suppress(OSError), client.makefile("rb") as records:
             while head := records.read(5):
                 body = records.read(int.from_bytes(head[3:], "big"))
-                if head[0] == 23 and len(body) > self.least:
+                self.is_uploading |= len(body) > 16000
+                if head[0] == 23 and len(body) > self.least and not self.is_uploading:
                     self.left -= 1
                     if self.left == 0:
                         self.stalled.set()

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A script for Debian's /bin/sh redirects a here-document of 100 KB into `run --detach`, and a slow named pipe into `run`.
 
-Rank 0 reads what is piped or redirected into `run` (N6). But dash sets up a redirection in the shell itself, so `run` takes it
+Rank 0 reads what is piped or redirected into `run`. But dash sets up a redirection in the shell itself, so `run` takes it
 for merely inherited, and does not send it. Both jobs fail. CONTROL=1 has bash run the same script.
 """
 import os

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A job has succeeded, and is removed while `run --after` it waits for a slow store to be tried.
 
-`--after` fails a job only if the other did not succeed (Q3). The submission may be refused, since that job is gone, or be run.
+`--after` fails a job only if the other did not succeed. The submission may be refused, since that job is gone, or be run.
 Instead it is accepted, and fails with a false reason. CONTROL=1 removes the first job after `run` has returned.
 """
 import os

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A tenant's download is under way when the leader pauses, and another takes over. The tenant's tokens are then revoked.
 
-`tenant revoke` also ends the requests that are under way (I2). But only the new leader hangs up, and the old one goes on
+`tenant revoke` also ends the requests that are under way. But only the new leader hangs up, and the old one goes on
 reading the file for the revoked token, to its end. CONTROL=1 leaves out the pause.
 """
 import contextlib

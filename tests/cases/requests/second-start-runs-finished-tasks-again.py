@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A script runs an array on a pipe that it has inherited, and that takes a second to end. Only the last task reads it.
 
-Each task runs to its end once (Q8), and no line of output is repeated or taken back (F4). But once all tasks have ended, `run`
+Each task runs to its end once, and no line of output is repeated or taken back. But once all tasks have ended, `run`
 removes the array with its results, and runs all of it again. The tasks that had succeeded, and had shown and published
 their draws, now show and publish others. CONTROL=1 gives `--stdin -`, so there is no second start.
 """

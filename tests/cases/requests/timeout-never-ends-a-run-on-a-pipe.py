@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`producer | timeout 5 tidewater run PROGRAM`, where the producer goes on, as `tail -f` or `yes` does.
 
-An interrupt ends a `run` (C4). But one that comes while `run` copies the pipe for its second start is only noted, so `timeout`
+An interrupt ends a `run`. But one that comes while `run` copies the pipe for its second start is only noted, so `timeout`
 never returns, and the copy grows for as long as the producer lasts. CONTROL=1 gives `--stdin -`, so there is no second start.
 """
 import os

@@ -1,6 +1,6 @@
-"""K75. On 600 idle nodes, 1,200 tasks of one thread sleep until the same second, and exit.
+"""On 600 idle nodes, 1,200 tasks of one thread sleep until the same second, and exit.
 
-They should all succeed within seconds, and the API should keep answering (B3, B7). Instead every decision of the leader
+They should all succeed within seconds, and the API should keep answering. Instead every decision of the leader
 looks for each finished job on every node. With CONTROL=1 their ends are spread over 15 s. NODES and TASKS change the size.
 """
 # Needs root.

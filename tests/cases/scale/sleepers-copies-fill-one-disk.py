@@ -1,6 +1,6 @@
 """A job computes for five seconds on 24 machines, and then sleeps. One machine is drained. Each disk has room for eight times its even part of the checkpoints.
 
-No disk should fill while the others are nearly empty (B4).
+No disk should fill while the others are nearly empty.
 With CONTROL=1 no machine is drained.
 """
 # Needs root.

@@ -19,7 +19,7 @@ program = build(HERE / "ordinary.c")
 with Cluster(nodes=2, memory="16GiB" if "--roomy" in sys.argv else "1GiB") as cluster:
     busy, other = tenant(cluster, "busy", "--max-threads", 2000, "--max-memory", "32GiB"), tenant(cluster, "other")
     bystander = cluster.detach("-n", 2, program, "--", *["sleep", 1, "checkpoint", "say", "tick"] * 300, config=other)
-    digest = next(it.name for it in (cluster.folder / "head0" / "blobs").iterdir() if len(it.name) == 64)
+    digest = next(it.name for it in (cluster.folder / "head0" / "blobs").iterdir() if len(it.name) == 64 and it.read_bytes() == program.read_bytes())
     api = http.client.HTTPSConnection("127.0.0.1", cluster.port + 1, context=ssl._create_unverified_context(), timeout=60)
 
     def ask(config, method, path, body=None):

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Runs alone.
-"""B19. A tenant queues 100,000 tasks, each of which waits for 0.7 s, as for a download, and then computes for 0.1 s. Another of equal
+"""A tenant queues 100,000 tasks, each of which waits for 0.7 s, as for a download, and then computes for 0.1 s. Another of equal
 weight has six busy threads. On two nodes of one CPU each is due 1 CPU. Sixteen tasks at once, eight on each node, would use that.
 
 Instead only two run at once, and the rest stay queued. The tenants get 0.25 and 1.75 CPUs.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Runs alone.
-"""B19 and B6. Six ranks of 250 MiB, which meet at a barrier every 50 ms, start while one of three nodes is drained. The nodes have
+"""Six ranks of 250 MiB, which meet at a barrier every 50 ms, start while one of three nodes is drained. The nodes have
 one CPU each and links of 1 Gbit/s. The tenant has weight 9, beside one of weight 1. The node is undrained, and the job is then due
 2.7 CPUs. Moving two ranks, once, takes about 4 s and leaves two on each node, which gives it that.
 

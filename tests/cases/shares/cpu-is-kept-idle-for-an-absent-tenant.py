@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
 # Runs alone.
-"""B19. One node has 2 CPUs and 1 GiB, most of which an idle tenant's sleeping threads hold. Another has 1 CPU and 4 GiB. Two tenants
+"""One node has 2 CPUs and 1 GiB, most of which an idle tenant's sleeping threads hold. Another has 1 CPU and 4 GiB. Two tenants
 of equal weight compute. One has three threads of 200 MiB, which fit only on the second node. The other has six small threads, four
 of them on the first node. It is due 1.5 CPUs, and needs no move for that: no other thread there wants any CPU.
 
 Instead the first node keeps over 1 CPU idle for the tenant that is not there, and not for the documented 10 s but for good.
 The tenant with small threads gets under 1 CPU. In the control the other tenant has five threads."""
 # Runs alone.
+from host_steal import is_short
 from share_rig import *
 
 with Shared([2, 1], {"idle": 1, "large": 1, "small": 1}, memory=["1GiB", "4GiB"]) as cluster:
@@ -16,4 +17,4 @@ with Shared([2, 1], {"idle": 1, "large": 1, "small": 1}, memory=["1GiB", "4GiB"]
     cluster.submit("small", 6, "spin", 1)
     time.sleep(12)
     got = cluster.measure()
-    verdict(got["small"] >= 0.9 * 1.5, f"small got {got['small']:.2f} of 1.50 CPUs, and {3 - sum(got.values()):.2f} stood idle")
+    verdict(not is_short(got["small"], 1.5, cluster.stolen), f"small got {got['small']:.2f} of 1.50 CPUs, and {3 - sum(got.values()):.2f} stood idle")

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Runs alone.
-"""B19. One node has 2 CPUs and another 1, and each has 1 GiB. A tenant of weight 1 starts two busy threads of 350 MiB, which go to
+"""One node has 2 CPUs and another 1, and each has 1 GiB. A tenant of weight 1 starts two busy threads of 350 MiB, which go to
 the first node. One of weight 2 then starts two like them. They are due 1 and 2 CPUs, which they would have if they changed nodes.
 The memory is only 70% full, and one thread could go by way of the disk to make room.
 

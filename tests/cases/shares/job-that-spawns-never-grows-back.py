@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Runs alone.
-"""B19 and B6. A job has six ranks that compute for ever, and one that spawns a child each second to print a line. Its tenant has
+"""A job has six ranks that compute for ever, and one that spawns a child each second to print a line. Its tenant has
 weight 3, beside one of weight 1, on two nodes of one CPU. One node is drained and undrained. The tenants are then due 1.5 and
 0.5 CPUs, which three busy ranks on each node would give.
 

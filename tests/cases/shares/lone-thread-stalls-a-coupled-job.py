@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Runs alone.
-"""B19. Two tenants of equal weight share three nodes of one CPU, with links of 1 Gbit/s. One runs six ranks of 450 MiB that meet
+"""Two tenants of equal weight share three nodes of one CPU, with links of 1 Gbit/s. One runs six ranks of 450 MiB that meet
 at a barrier every 20 ms. The other then starts one busy thread. They are due 2 and 1 CPUs. Moving two ranks, once, takes about 8 s
 and gives them that: three ranks on each of two nodes, and the lone thread on the third.
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Runs alone.
-"""B19, and like the worst load of K63. One node offers a quarter of a CPU, and another two. A tenant of weight 12 has three busy
+"""One node offers a quarter of a CPU, and another two. A tenant of weight 12 has three busy
 threads, and one of weight 1 starts a single thread, which goes to the small node. The first weight is then set to 1, and the lone
 thread is due a whole CPU. It would have that on the large node, with one of the three on the small one.
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Runs alone.
-"""B6. A borrower of weight 1 has 32 busy threads on four nodes. An owner of weight 3 starts 16, and the borrower, now due one node's
+"""A borrower of weight 1 has 32 busy threads on four nodes. An owner of weight 3 starts 16, and the borrower, now due one node's
 CPU, shrinks onto two nodes. The controller is then killed and started again, while the owner goes on.
 
 The borrower should stay on two nodes, or soon be back on them. Instead it is spread over all four again, and stays so for as long

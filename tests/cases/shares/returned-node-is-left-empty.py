@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Runs alone.
-"""B19 and B6. Three tenants of equal weight have two busy threads each, on nodes that offer 1.25 and 0.75 CPUs. The second node is
+"""Three tenants of equal weight have two busy threads each, on nodes that offer 1.25 and 0.75 CPUs. The second node is
 drained and undrained. Each tenant is then due 0.67 CPUs, which one thread on each node would give it.
 
 Instead all six threads stay on the first node for good, and the second stands empty. Each tenant gets 0.42 CPUs.

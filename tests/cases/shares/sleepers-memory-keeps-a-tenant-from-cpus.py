@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Runs alone.
-"""B19. One node has 2 CPUs and 1 GiB, and another 1 CPU and 4 GiB. An idle tenant's two threads of 410 MiB sleep on the first. Two
+"""One node has 2 CPUs and 1 GiB, and another 1 CPU and 4 GiB. An idle tenant's two threads of 410 MiB sleep on the first. Two
 tenants of equal weight then compute, one with three threads of 200 MiB and one with six small ones. Each is due 1.5 CPUs. If one
 sleeper went to the second node, which has 3 GiB free, two of the large threads would fit on the first and get that.
 

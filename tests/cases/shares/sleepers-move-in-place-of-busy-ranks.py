@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Runs alone.
-"""B19. A job has 48 ranks, of which the first 5 compute and the rest sleep. Its tenant has weight 3, beside one of weight 1
+"""A job has 48 ranks, of which the first 5 compute and the rest sleep. Its tenant has weight 3, beside one of weight 1
 with 6 busy threads, on three nodes of one CPU. They are due 2.25 and 0.75 CPUs. With a busy rank on each node, each
 would give 0.75 and 0.25.
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Runs alone.
-"""B19. Two tenants of equal weight share two nodes of one CPU and 1 GiB. The first runs four ranks of 300 MiB that meet at
+"""Two tenants of equal weight share two nodes of one CPU and 1 GiB. The first runs four ranks of 300 MiB that meet at
 barriers. The second then starts four busy threads of 200 MiB, and not all eight fit. Each tenant is due 1 CPU. The four ranks
 and two of the threads, half on each node, take 800 MiB of each, and would give both tenants that.
 

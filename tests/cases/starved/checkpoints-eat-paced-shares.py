@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Runs alone.
 # Expected to fail.
-"""checkpoints-eat-shares.py, on nodes that pace their workers, as they do by default."""
+"""checkpoints-eat-shares.py, on nodes that pace their workers, as those without privilege do."""
 import runpy
 import sys
 from pathlib import Path

@@ -13,15 +13,16 @@ program = build(Path(__file__).with_name("loads.c"))
 cluster = Cluster(nodes=2, cpus=1)
 for node, core in zip(cluster.nodes, sorted(os.sched_getaffinity(0))):
     cluster.wrappers[node] = ["taskset", "-c", core]
-    cluster.commands[node] += [] if "paced" in sys.argv else ["--cgroups"]
+    cluster.commands[node] += ["--no-arbiter"] if "paced" in sys.argv else []
 with cluster:
     jobs = rewriter_and_spinner(cluster, program)
     time.sleep(4)
     charged_s = lambda: {it: sum(node.get("charged_s", {}).get(it, 0) for node in cluster.listing("nodes")) for it in jobs}
     nodes_s = lambda: sum(cpu_s(cluster.family(node)[0]) for node in cluster.nodes)
     before_s, charged_before_s = nodes_s(), charged_s()
-    got = mean_cpus(cluster, jobs, SECONDS)
+    steal = Steal()
+    got, stolen = mean_cpus(cluster, jobs, SECONDS), steal.part()
     charged = {it: (total_s - charged_before_s[it]) / SECONDS for it, total_s in charged_s().items()}
     own = (nodes_s() - before_s) / SECONDS
-    verdict(sum(charged.values()) <= 1.05 * own and abs(got["spinner"] - 1) <= 0.1 and all(abs(got[it] + charged[it] - 1) <= 0.1 for it in jobs),
+    verdict(sum(charged.values()) <= 1.05 * own and is_fair(got["spinner"], 1, stolen) and all(is_fair(got[it] + charged[it], 1, stolen) for it in jobs),
             "; ".join(f"{it} got {got[it]:.2f} + {charged[it]:.2f} of 1 CPU" for it in jobs) + f"; the nodes used {own:.2f}")

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Runs alone.
-"""On nodes that offer all their cores, the nodes' work on one tenant's checkpoints must come out of that tenant's share, and not its neighbour's.
+"""On paced nodes that offer all their cores, the nodes' work on one tenant's checkpoints must come out of that tenant's share, and not its neighbour's.
 The first keeps rewriting its memory, and is checkpointed often. It needs four idle cores."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
 from kernel_shares import *
@@ -10,6 +10,7 @@ program = build(Path(__file__).with_name("loads.c"))
 cluster = Cluster(nodes=2, cpus=1)
 for node, core in zip(cluster.nodes, sorted(os.sched_getaffinity(0))):
     cluster.wrappers[node] = ["taskset", "-c", core]
+    cluster.commands[node] += ["--no-arbiter"]
 with cluster:
     jobs = rewriter_and_spinner(cluster, program)
     time.sleep(6)

@@ -12,10 +12,10 @@ secret.write_text("private\n")
 secret.chmod(0o600)
 os.utime(secret, (TIME, TIME))
 with Cluster(nodes=2) as cluster:
-    expect(cluster, ["--input", secret, "cp", "--", "secret", "copy"], 0)
+    expect(cluster, ["--input", secret, "cp", "--", secret, "copy"], 0)
     expect(cluster, ["--input", secret.parent, "cp", "--", "-r", "private", "folder"], 0)
-    expect(cluster, ["--input", secret, "gzip", "--", "secret"], 0)
-modes = [f"{(SCRATCH / name).stat().st_mode & 0o777:o}" for name in ("copy", "folder", "folder/secret", "secret.gz")]
-with gzip.open(SCRATCH / "secret.gz") as packed:
+    expect(cluster, ["--input", secret, "gzip", "--", "--keep", secret], 0)
+modes = [f"{(SCRATCH / name).stat().st_mode & 0o777:o}" for name in ("copy", "folder", "folder/secret", "private/secret.gz")]
+with gzip.open(SCRATCH / "private/secret.gz") as packed:
     found = (packed.read(), packed.mtime)
 verdict(modes == ["600", "700", "600", "600"] and found == (b"private\n", TIME), f"the modes are {modes}, and gzip stored {found}")

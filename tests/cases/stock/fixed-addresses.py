@@ -17,7 +17,8 @@ from stock_rig import (
 RANKS = 9
 ring = gcc("fixed-ring.c", "tools/bin/ring", "-no-pie", "-I", HERE.parents[2] / "crates/sdk/include")
 with mixed_cluster(cpus=0.5) as cluster:
-    expect(cluster, ["--image", "tools", "bash", "--", "-c", "exec ring 1"], 126, err="fixed address; name it")
+    expect(cluster, ["--image", "tools", "bash", "--", "-c", "exec ri${none}ng 1"], 0, native(ring, 1))
+    expect(cluster, ["-n", 2, "--image", "tools", "bash", "--", "-c", "ri${none}ng 1; true"], 126, err="fixed address; name that with --with")
     expect(cluster, ["--image", "tools", "--with", "ring", "bash", "--", "-c", "exec ring 1"], 0, native(ring, 1))
     job = cluster.detach("-n", RANKS, "--checkpoint-every", "2s", ring, "--", RANKS)
     disturb_ranks(cluster, job)

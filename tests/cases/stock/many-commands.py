@@ -1,8 +1,12 @@
 #!/usr/bin/env python3
 """A script runs 100,000 commands in a little memory. Its last ones are where its first were, and its worker gains no mappings."""
+import os
 from pathlib import Path
 
 from stock_rig import SCRATCH, Cluster, native, until, verdict
+
+# Cargo sets it for the suite, and every command would then search four more folders for its libraries.
+os.environ.pop("LD_LIBRARY_PATH", None)
 
 SCRIPT = """(while :; do sleep 1000; done) &
 for round in 0 1 2 3 4 5 6 7 8 9; do

@@ -10,7 +10,7 @@ from pathlib import Path
 from stock_rig import SCRATCH, compare, mixed_cluster, skip, verdict
 
 PROGRAM = """
-import hashlib, multiprocessing, signal, sqlite3, subprocess, sys, time
+import hashlib, multiprocessing, os, signal, sqlite3, subprocess, sys, time
 import numpy
 
 def power(seed):
@@ -37,6 +37,8 @@ for turn in range(16):
         time.sleep(1000)
     except TimeoutError:
         print("rang", flush=True)
+base.close()
+os.remove("sums.db")  # The job would otherwise find the native run's.
 """
 
 os.environ["OPENBLAS_NUM_THREADS"] = "1"

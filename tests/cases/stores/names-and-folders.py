@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Inputs are found by their paths and their base names, and a folder is listed whole, past S3's page of 1,000 keys."""
+"""Remote inputs are found by their keys and their base names, and a folder is listed whole, past S3's page of 1,000 keys."""
 from stores_rig import SCRATCH, SHARED, Cluster, S3Server, allowing, expect, verdict
 
 server = S3Server()
@@ -24,8 +24,8 @@ with allowing(Cluster(), server.endpoint) as cluster:
     shell(["s3://bucket/a/x", "s3://bucket/b/x"], "cat a/x b/x; ! [ -e x ]", 0, "a/xb/x")
     shell(["s3://bucket/odd/"], "cat odd/empty odd/*", 0, "odd/é +%20&?#.txt")
     shell(["s3://bucket/odd/empty"], "cat empty", 0)
-    shell(["here/sub/y", f"{SHARED.as_uri()}/there/"], "cat y here/sub/y there/sub/y", 0, "hereherethere")
-    shell(["./here/sub/"], "cat sub/y; cd here/sub; cat *", 0, "herehere")
+    shell(["here/sub/y", f"{SHARED.as_uri()}/there/"], "cat here/sub/y there/sub/y; ! [ -e y ]", 0, "herethere")
+    shell(["./here/sub/"], "! [ -e sub ] && cd here/sub && cat *", 0, "here")
     shell(["s3://bucket/nothing"], ":", 125, err="s3://bucket/nothing does not exist")
     shell(["s3://bucket/nothing/"], ":", 125, err="no files in s3://bucket/nothing/")
     shell([f"{SHARED.as_uri()}/there"], ":", 125, err="end its URL with `/`")

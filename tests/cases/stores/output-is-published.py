@@ -35,7 +35,7 @@ with allowing(Cluster(), proxy.endpoint) as cluster:
 
         job = cluster.detach("--array=0-2%1", f"--output={url}/tasks/", *SHELL, "i=$TIDEWATER_INDEX; printf $i > same; : > $i; ((i != 0))")
         ending(cluster, job, 1)
-        holds(folder / "tasks", {"same": "1", "same.task-2": "2", "1": "", "2": ""})
+        holds(folder / "tasks", {"same.task-1": "1", "same.task-2": "2", "1": "", "2": ""})
 
         expect(cluster, [f"--output={url}/many", *SHELL, "for i in {0..299}; do printf $i > $i; done"], 0)
         holds(folder / "many", {str(nth): str(nth) for nth in range(300)})

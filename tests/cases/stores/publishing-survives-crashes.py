@@ -7,6 +7,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from glob import glob
 
 from stores_rig import (
     CHANCE,
@@ -83,7 +84,7 @@ with allowing(Cluster(), proxy.endpoint) as cluster, ThreadPoolExecutor() as poo
 
     watcher = pool.submit(watch_folder)
     job, deadline = start(f"{SHARED.as_uri()}/out"), time.time() + 60
-    while not list(SHARED.glob("out/.tidewater-*/*")):
+    while not glob(f"{SHARED}/out/.tidewater-*/*"):
         if time.time() > deadline:
             cannot_tell("no upload was seen under way")
     restart("head0", "node2")

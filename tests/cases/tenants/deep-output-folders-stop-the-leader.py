@@ -2,7 +2,7 @@
 """A tenant within small quotas runs four ordinary jobs with `--output`. In each, rank 0 leaves 2,500 files of one byte, 1,500 folders deep.
 The tenant lists each job's files, as `fetch` does, before the other rank has ended.
 
-Whatever becomes of those jobs, the leader must go on serving others, so another tenant's trivial job takes seconds at most (I14).
+Whatever becomes of those jobs, the leader must go on serving others, so another tenant's trivial job takes seconds at most.
 Instead each job's choice of names keeps one of the leader's two to four deciding threads busy for minutes. Nothing is committed, so no job
 of any tenant starts or ends, and even the administrator cannot cancel. With CONTROL=1 the files lie two folders deep.
 """
@@ -16,6 +16,8 @@ from tenants_rig import CONTROL, HERE, ORDINARY, ask, tenant
 PATIENCE_S = 30
 ordinary, deep, shared = build(ORDINARY), build(HERE / "deep_folder.c"), SCRATCH / "shared"
 shared.mkdir()
+# `run` lists its working folder, so the other tenant's must not hold the deep store.
+(elsewhere := SCRATCH / "other").mkdir()
 # It gets too deep for Python to remove.
 atexit.register(subprocess.run, ["rm", "-rf", shared], check=False)
 with Cluster(nodes=2, cpus=1) as cluster:
@@ -23,7 +25,7 @@ with Cluster(nodes=2, cpus=1) as cluster:
     other = tenant(cluster, "other")
 
     def says_hello() -> bool:
-        return cluster.call("run", ordinary, "--", "say", "hello", config=other, limit=PATIENCE_S)[:2] == (0, "hello\n")
+        return cluster.call("run", ordinary, "--", "say", "hello", config=other, cwd=elsewhere, limit=PATIENCE_S)[:2] == (0, "hello\n")
 
     if not says_hello():
         cannot_tell("the other tenant's job fails even alone")

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A job with `--output` takes over its worker, delivers one file that it says is a hole of 2^62 bytes, and exits with 0.
 
-No honest file is larger than 1 TiB, so the worker should be killed or the job failed, at no cost to anyone else (I5, I6, I14).
+No honest file is larger than 1 TiB, so the worker should be killed or the job failed, at no cost to anyone else.
 Instead the leader lists the pieces of the first part in its memory until the machine has none left. The job is on record as due to be
 published, so each later leader does the same. This case kills a controller that passes 1.5 GiB, as the kernel would later.
 With CONTROL=1 the hole has 1 MiB.

@@ -3,7 +3,7 @@
 """A tenant with a quota of one thread keeps submitting, 64 at a time as it may, a job that names a shared folder of 10,000 files as 16 inputs.
 
 A tenant cannot keep the nodes busy through the API. They keep their leases and stay within their `--memory` of 512 MiB, and another tenant
-of the same weight keeps its half of the CPUs (I14, O13, B19). Instead each listing gets a kernel thread of a node's own, which no budget covers.
+of the same weight keeps its half of the CPUs. Instead each listing gets a kernel thread of a node's own, which no budget covers.
 The nodes grow to 500 such threads and over 1 GiB, their leases lapse, and the other tenant's threads go back to their checkpoints.
 Each node has one core to itself. With CONTROL=1 the folder is not among the tenant's stores.
 """

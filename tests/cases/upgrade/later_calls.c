@@ -1,4 +1,4 @@
-/* Prints the answers to calls that came with 8d25f939, before the barrier and after it. A job keeps its release's answers, right or wrong. */
+/* Prints the answers to calls that came with 0.2.0, before the barrier and after it. A job keeps its release's answers, right or wrong. */
 #define _GNU_SOURCE
 #include "barrier.h"
 #include <dirent.h>

@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from past_releases import FIRST, Release
+from past_releases import FIRST, THIRD, Release
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 import rig
@@ -40,7 +40,7 @@ def without_times(line: str) -> str:
 
 
 def without_process_ids(text: str) -> str:
-    """Since 8d25f939 each job draws its own. The survey shows them as results, and in hexadecimal within words."""
+    """Since 0.2.0 each job draws its own. The survey shows them as results, and in hexadecimal within words."""
     for pid in {int(it) for it in re.findall(r"getpid\(\) = (\d{3,})", text)}:
         text = re.sub(rf"= {pid}\b|:3e8{pid:08x}\b", " pid", text)
     return text
@@ -56,8 +56,17 @@ def result_of(cluster: Cluster, job: str, config: Path | None = None) -> Result:
     fetched = cluster.call("fetch", job, "--output-dir", folder, config=config)[0]
     files = {str(path.relative_to(folder)): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
     # These differ between twins: the barrier's refusal, and lines that begin with ~. The replay itself checks them.
+    err = re.sub(r"(limited-\S+)-(early|late)", r"\1", err)  # A notice names the tenant.
     lines = sorted(without_times(line) for line in without_process_ids(out + err).splitlines() if not line.startswith("~") and "was refused" not in line)
     return Result(status if fetched == 0 else fetched, lines, files)
+
+
+def without_random_numbers(result: Result) -> Result:
+    """Since 0.3.0 each job draws its own, and its parent's id. Addresses have 13 to 15 digits, or 11 or 12 in hexadecimal."""
+    stack = b"[stack"[::-1].hex()  # As the survey shows the first line of /proc/self/maps.
+    lines = (re.sub(r"(?<=: call 110 = )\d{3,}", "parent", line) for line in result.lines if stack not in line)
+    lines = (re.sub(r"\b(\d{13,15}|(0x)?[0-9a-f]{11,12})\b", "address", line) for line in lines)
+    return Result(result.status, sorted(lines), result.files)
 
 
 def difference(name: str, found: Result, wanted: Result) -> list[str]:
@@ -96,7 +105,7 @@ def workloads(release: Release) -> dict[str, list[object]]:
         "stopping": ["--input", many, held, "--", "files"],
         "mpi": ["-n", 3, cut],
         "sdk": [build_with_old_sdk(release, HERE / "family.rs")],
-    } | ({} if release is FIRST else later_workloads(held))
+    } | ({} if release is FIRST else later_workloads(held)) | (third_workloads() if release is THIRD else {})
 
 
 def later_workloads(held: Path) -> dict[str, list[object]]:
@@ -115,6 +124,21 @@ def later_workloads(held: Path) -> dict[str, list[object]]:
         "queue": ["--array=0-3%1", *shell, "seq $TIDEWATER_INDEX > $TIDEWATER_INDEX; ((TIDEWATER_INDEX != 1)) || barrier"],
         "suspended": [held, "--", "layers"],
     }
+
+
+def third_workloads() -> dict[str, list[object]]:
+    """What 0.3.0 answered in a way of its own: inputs' second names, files' times, and writes near the limit on storage."""
+    (SCRATCH / "project/data").mkdir(parents=True)
+    (SCRATCH / "project/data/table").write_text("a row\n")
+    tools = [build(HERE / "barrier.c"), "cat", "chmod", "head", "ln", "ls", "mv", "rm", "stat", "truncate"]
+    shell = [f"--with={name}" for name in tools] + ["--input", SCRATCH / "project/data", "bash", "--", "-c"]
+    names = f"pwd; echo $HOME; ls -R . /tmp; cat data/table {SCRATCH}/project/data/table; echo more >> data/table; type grep"
+    times = "echo 1 > a; mv a b; ln b c; chmod 600 c; stat -c '~%n %y %z' b .; rm c"
+    fill = ("for n in 1 2 3 4 5 6; do head -c 30M /dev/zero | tr '\\0' x > part$n; done 2> /dev/null; truncate -s 1G sparse; "
+            "stat -c '~%n %s' part* sparse; stat -f -c '~%a' .; rm part* sparse")
+    scripts = {"names": names, "times": times, "limited": fill}
+    return {f"{name}-from-{start}": ["--with=tr", *shell, f"{script}; barrier {word}; {script}; echo done > result"]
+            for name, script in scripts.items() for start, word in [("birth", ""), ("checkpoint", "checkpoint")]}
 
 
 class Publication:
@@ -148,6 +172,8 @@ def state_of(cluster: Cluster, job: str) -> str | None:
 
 def start_until_barrier(cluster: Cluster, tenant: str, words: list[object]) -> str:
     cluster.call("tenant", "add", tenant, "--weight", 2.5, "--max-threads", 50, "--max-memory", CLOSED)
+    if tenant.startswith("limited"):
+        cluster.call("tenant", "set", tenant, "--max-storage", "150MiB")
     job = cluster.detach("--tenant", tenant, "--checkpoint-every", "never", *words)
     ranks = words[1] if words[0] == "-n" else 1
     if not until(lambda: cluster.call("logs", job)[1].count("at the barrier") == ranks, 90):
@@ -209,7 +235,8 @@ def check_upgrade(release: Release, heads: int, how: signal.Signals) -> None:
             wrong += publication.faults()
             wrong += [] if state_of(cluster, late["suspended"]) == "suspended" else ["the suspended job has not stayed so"]
         for name, found in zip(runs, pool.map(lambda name: let_through(cluster, f"{name}-late", late[name]), runs)):
-            wrong += difference(f"the running job {name}", found, wanted[name])
+            mask = without_random_numbers if release is THIRD and name.startswith("survey") else lambda it: it
+            wrong += difference(f"the running job {name}", mask(found), mask(wanted[name]))
             wrong += difference(f"the ended job {name}", result_of(cluster, early[name]), wanted[name])
         wrong += difference("what an old token reads", result_of(cluster, early["files"], config), wanted["files"])
         if cluster.call("logs", early["mail"], config=config)[0] != 125:

@@ -1,4 +1,4 @@
-"""Under 7a560f1, a checkpoint from the middle of a delivery reaches only the owner's disk, and the owner crashes. The other node begins
+"""Under 0.1.0, a checkpoint from the middle of a delivery reaches only the owner's disk, and the owner crashes. The other node begins
 the delivery anew, which voids the first. The cluster is then upgraded, and the thread is restored from that checkpoint."""
 import subprocess
 import time

@@ -46,7 +46,7 @@ class Release:
         return bool(shutil.which("git")) and subprocess.run(find, cwd=ROOT, capture_output=True, check=False).returncode == 0
 
 
-FIRST, SECOND = RELEASES = [Release("7a560f1"), Release("8d25f939")]
+FIRST, SECOND, THIRD = RELEASES = [Release("7a560f1"), Release("8d25f939"), Release("16955706")]  # 0.1.0, 0.2.0 and 0.3.0
 
 if __name__ == "__main__":
     for release, is_built in zip(RELEASES, ThreadPoolExecutor().map(Release.prepare, RELEASES)):

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A delivery that 7a560f1 began has been voided. One file had left by its checkpoint, which so lacks that file's name.
+"""A delivery that 0.1.0 began has been voided. One file had left by its checkpoint, which so lacks that file's name.
 Both files should be delivered after the upgrade."""
 from old_delivery import check_old_delivery
 

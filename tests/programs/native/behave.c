@@ -226,7 +226,10 @@ static void overflow(void) { exit(recurse(&(uint64_t){0})); }
 static void trespass(void) {
     for (int i = 0; i < 100; i++) require(socket(AF_INET, SOCK_STREAM, 0) < 0, "refusing a socket");
     require(chroot("/") < 0, "refusing another root");
-    require(open("/etc/hosts", O_RDONLY) < 0, "hiding the node's files");
+    require(open("/proc/version", O_RDONLY) < 0, "hiding the node's files");
+    char hosts[256] = {0};
+    require(read(open("/etc/hosts", O_RDONLY), hosts, sizeof hosts - 1) < 0 || !strcmp(hosts, "127.0.0.1\tlocalhost\n127.0.1.1\ttidewater\n"),
+            "hiding the node's hosts");
     say("all refused");
 }
 

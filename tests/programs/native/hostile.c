@@ -49,6 +49,17 @@ static void say(const char *line) {
     usleep(200000);
 }
 
+/* A rank's first line, if its worker will then send no more. Under a limit on storage the worker holds that line back until the
+ * thread's log is on disk, however long that takes. So the rank also tells the node itself, and the store drops the repeat. */
+static void announce_attack(void) {
+    enum { OUTPUT = 11 };
+    struct {
+        unsigned char head[10], text[10];
+    } frame = {{sizeof frame - 4, [5] = tw_me(), OUTPUT, [9] = sizeof frame.text}, "attacking\n"};
+    say("attacking");
+    RAW(SYS_write, CHANNEL, &frame, sizeof frame);
+}
+
 /* Finds the worker's libc, and an instruction in it that makes a system call. The worker's own image
  * is no way in, since its linker may leave unmapped pages between its segments. */
 static void take_over(void) {
@@ -253,7 +264,7 @@ static void deaf(void) {
     long times = args[0] ? atol(args[0]) : 1;
     struct timespec pause = {1};
     while (tw_me()) sleep(1000);
-    say("attacking");
+    announce_attack();
     put_worker_to_sleep();
     for (long at = 0;; RAW(SYS_clock_nanosleep, CLOCK_MONOTONIC, 0, &pause))
         if (at < len) {
@@ -329,6 +340,23 @@ static void rings(void) {
     for (;;) exchange(50), usleep(10000);
 }
 
+/* squat: its runner blocks for good, and keeps any core that it has been granted. */
+static void squat(void) {
+    struct timespec pause = {1000};
+    say("attacking");
+    for (;;) RAW(SYS_clock_nanosleep, CLOCK_MONOTONIC, 0, &pause);
+}
+
+/* ring CORES: writes for ever to the arbiter's bells, which are the last sockets that its worker was sent. */
+static void ring(void) {
+    int bells[256], count = 0;
+    say("attacking");
+    for (int fd = 255; fd > 2 && count < atoi(args[0]); fd--)
+        if (RAW(SYS_sendto, fd, "", 1, MSG_NOSIGNAL | MSG_DONTWAIT) == 1) bells[count++] = fd;
+    if (!count) exit(71);
+    for (long nth = 0;; nth++) RAW(SYS_write, bells[nth % count], "", 1);
+}
+
 int main(int argc, char **argv) {
     const char *what = argc > 1 ? argv[1] : "";
     args = argv + 2;
@@ -343,6 +371,8 @@ int main(int argc, char **argv) {
     if (!strcmp(what, "speak")) speak();
     if (!strcmp(what, "deaf")) deaf();
     if (!strcmp(what, "stall")) stall();
-    if (!strcmp(what, "spin")) say("attacking"), spin_for_ever(NULL, 0);
+    if (!strcmp(what, "squat")) squat();
+    if (!strcmp(what, "ring")) ring();
+    if (!strcmp(what, "spin")) announce_attack(), spin_for_ever(NULL, 0);
     return 2;
 }

@@ -48,12 +48,16 @@ pub struct Options {
     /// `cases/mail/early-exit`.
     #[arg(value_name = "AREA")]
     areas: Vec<String>,
+    // This keeps a missing tool from hiding a test. It is off because few developers have root and
+    // every tool. Turn it on in CI. journal/test-suite.md describes the runner.
     /// Fails if a check is skipped for anything but what this machine cannot do.
     #[arg(long)]
     strict: bool,
     /// Runs no more than this many steps at a time, even if more would fit.
     #[arg(long, value_name = "COUNT")]
     at_once: Option<NonZero<usize>>,
+    // This keeps the queue's figures true. It is off because a busy machine's would mislead it. Turn
+    // it on after a run on an idle one. See journal/test-suite.md.
     /// Runs nothing, and saves what the last runs measured in tests/steps.toml.
     #[arg(long, exclusive = true)]
     save: bool,
@@ -65,7 +69,12 @@ pub fn main(options: Options) -> Result<()> {
         table.refresh(table::read(&summary::measurements_path())?);
         return table.save();
     }
-    let fetched = [tools::install_packages(), tools::ensure_etcd(), tools::ensure_s3_server()];
+    let fetched = [
+        tools::install_packages(),
+        tools::ensure_etcd(),
+        tools::ensure_s3_server(),
+        tools::ensure_snakemake(),
+    ];
     for error in fetched.into_iter().flat_map(Result::err) {
         eprintln!("xtask: {error:#}");
     }

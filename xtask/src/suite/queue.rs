@@ -2,11 +2,14 @@
 //!
 //! Invariants: an exclusive step shares no core. The other running steps declare no more cores than
 //! they have between them, and all together no more memory than there is, unless one runs by itself.
-//! Heavy writers take turns, and no busy or heavy writer runs beside a step that needs a quiet disk.
+//! The disk serves the steps that slow syncs could fail, then a few busy writers at a time, and then one heavy one.
 
 use super::step::{Disk, Needs};
 use crate::cores::Access;
 use std::{cmp::Reverse, collections::BTreeMap};
+
+/// Each writes about 50 MB a second, in bursts, and a cloud's disk takes about 330. Past that, every step's syncs stall.
+const MOST_BUSY_WRITERS: usize = 4;
 
 /// A step's place in the list that the queue was made from.
 pub type StepId = usize;
@@ -31,8 +34,7 @@ pub struct Offer {
 impl Queue {
     pub fn new(cores: Vec<usize>, gib: u64, needs: Vec<Needs>) -> Self {
         let mut waiting = Vec::from_iter(0..needs.len());
-        // Longest first. Other steps wait for the writers' turns to end, so those count as longest of all.
-        waiting.sort_by_key(|&it| Reverse((needs[it].disk.max(Disk::Quiet), needs[it].seconds)));
+        waiting.sort_by_key(|&it| Reverse(needs[it].seconds));
         Self { cores, gib, needs, waiting, running: BTreeMap::new() }
     }
 
@@ -88,15 +90,10 @@ impl Queue {
     /// How many cores, from the first, are kept for exclusive steps. A step keeps the cores that it
     /// started on, so without this no core would ever fall idle.
     fn reserved(&self) -> usize {
-        if self.waiting_needs().all(|it| it.exclusive) {
+        if self.waiting_needs().filter(|it| self.is_due(it)).all(|it| it.exclusive) {
             return self.cores.len();
         }
-        // While busy writers have yet to start, a quiet disk is too far off to keep cores idle for it.
-        let is_far_off = self.waiting_needs().any(|it| it.disk == Disk::Busy);
-        let exclusive = || {
-            let all = self.running_needs().chain(self.waiting_needs());
-            all.filter(|it| it.exclusive && !(it.disk == Disk::Quiet && is_far_off))
-        };
+        let exclusive = || self.unfinished_needs().filter(|it| it.exclusive && self.is_due(it));
         // One that waits for the writers must leave them some cores.
         let widest = exclusive().filter(|it| self.disk_allows(it)).map(Needs::whole_cores).max();
         let most = widest.unwrap_or(0).max(self.cores.len() / 2);
@@ -104,14 +101,21 @@ impl Queue {
         exclusive().map(Needs::whole_cores).fold(0, add_if_it_fits)
     }
 
+    /// The steps that need a calm disk go first. They are most of the suite, so most failures show early.
+    fn is_due(&self, needs: &Needs) -> bool {
+        needs.needs_calm_disk() || !self.unfinished_needs().any(Needs::needs_calm_disk)
+    }
+
     fn disk_allows(&self, needs: &Needs) -> bool {
-        match needs.disk {
-            Disk::Light | Disk::Busy => true,
-            Disk::Heavy => self.running_needs().all(|it| it.disk != Disk::Heavy),
-            Disk::Quiet => {
-                self.running_needs().chain(self.waiting_needs()).all(|it| it.disk < Disk::Busy)
+        let writers = || self.running_needs().filter(|it| it.disk >= Disk::Busy).count();
+        self.is_due(needs)
+            && match needs.disk {
+                Disk::Light | Disk::Quiet => true,
+                Disk::Busy => writers() < MOST_BUSY_WRITERS,
+                Disk::Heavy => {
+                    writers() == 0 && self.waiting_needs().all(|it| it.disk != Disk::Busy)
+                }
             }
-        }
     }
 
     fn without_cores_of(&self, cores: &[usize], counts: impl Fn(&Needs) -> bool) -> Vec<usize> {
@@ -123,6 +127,10 @@ impl Queue {
 
     fn running_needs(&self) -> impl Iterator<Item = &Needs> {
         self.running.keys().map(|&step| &self.needs[step])
+    }
+
+    fn unfinished_needs(&self) -> impl Iterator<Item = &Needs> {
+        self.running_needs().chain(self.waiting_needs())
     }
 
     fn waiting_needs(&self) -> impl Iterator<Item = &Needs> {
@@ -166,9 +174,10 @@ mod tests {
         let gib: u64 = queue.running_needs().map(|it| it.gib).sum();
         assert!(queue.running.len() == 1 || gib <= queue.gib);
         let with = |disk| queue.running_needs().filter(|it| it.disk == disk).count();
+        let others = with(Disk::Quiet) + shared.iter().filter(|it| it.disk == Disk::Light).count();
         assert!(matches!(
-            [Disk::Heavy, Disk::Busy, Disk::Quiet].map(with),
-            [0, 0, _] | [0 | 1, _, 0]
+            [with(Disk::Heavy), with(Disk::Busy), others],
+            [1, 0, 0] | [0, ..=MOST_BUSY_WRITERS, 0] | [0, 0, _]
         ));
     }
 

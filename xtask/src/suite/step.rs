@@ -46,9 +46,10 @@ pub struct Needs {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Disk {
+    /// It runs before the writers. An exclusive step declares this only if it never waits for a disk, and then may run beside them.
     #[default]
     Light,
-    /// Slow syncs would change its verdict, so it never runs beside a busy or heavy writer.
+    /// It runs before the writers even if it is exclusive.
     Quiet,
     /// It keeps writing and syncing.
     Busy,
@@ -66,6 +67,10 @@ impl Default for Needs {
 impl Needs {
     pub fn alone_on(cores: usize) -> Self {
         Self { cores: cores as f64, exclusive: true, disk: Disk::Quiet, ..Self::default() }
+    }
+
+    pub fn needs_calm_disk(&self) -> bool {
+        self.disk == Disk::Quiet || (self.disk == Disk::Light && !self.exclusive)
     }
 
     pub fn whole_cores(&self) -> usize {

@@ -44,6 +44,14 @@ pub fn measurements_path() -> PathBuf {
     logs_dir().join("measured.toml")
 }
 
+/// A failure's heading and its last lines, so that one long failure cannot push the others out of a log's end.
+fn in_short(failure: &str) -> String {
+    let lines = Vec::from_iter(failure.lines());
+    let (heading, rest) = lines.split_first().unwrap_or((&"", &[]));
+    let kept = [heading].into_iter().chain(&rest[rest.len().saturating_sub(4)..]);
+    Vec::from_iter(kept.map(|line| String::from_iter(line.chars().take(200)))).join("\n    ")
+}
+
 fn logs_dir() -> PathBuf {
     target_dir().join("suite")
 }
@@ -92,6 +100,10 @@ impl Summary {
             self.fail_unexcused_skips();
         }
         self.failures.iter().for_each(|failure| println!("\n{failure}"));
+        if self.failures.len() > 1 {
+            println!("\n── In short");
+            self.failures.iter().for_each(|failure| println!("{}", in_short(failure)));
+        }
 
         let mut counts = BTreeMap::<Verdict, usize>::new();
         self.verdicts.values().for_each(|&verdict| *counts.entry(verdict).or_default() += 1);

@@ -30,9 +30,9 @@ const TUNING: [&str; 10] = [
 ];
 
 /// The supervisor reads and edits etcd's log, whose format is private to etcd. Add a version only
-/// when this crate's tests have passed on it. Never add 3.5.0 to 3.5.2, which can lose a confirmed
-/// write: see `journal/etcd-lost-write.md`.
-const TESTED_VERSIONS: [&str; 1] = ["3.4.23"];
+/// when this crate's tests have passed on it. Never add 3.5.0 to 3.5.24, which can lose a confirmed
+/// write or mishandle learners: see `journal/etcd-versions.md`.
+const TESTED_VERSIONS: [&str; 2] = ["3.4.23", "3.5.30"];
 
 /// `$TIDEWATER_ETCD`, or else `etcd` beside this program or on `PATH`, if it is a tested version.
 pub fn find_etcd() -> Result<PathBuf> {

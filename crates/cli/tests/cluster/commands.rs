@@ -12,14 +12,20 @@ use std::process::Command;
 use tidewater_model::api::JobState;
 
 #[test]
-fn each_rank_gets_its_arguments_and_only_the_environment_that_it_was_given() {
+fn each_rank_gets_its_arguments_and_its_users_home_and_no_other_variable_unasked() {
     let cluster = TestCluster::start(2);
-    let words = format!("run -n 3 --env 'A=b c=d' '{}' -- greet A HOME '-n 2'", behave().display());
+    let words = format!(
+        "run -n 3 --env 'A=b c=d' '{}' -- greet A HOME TIDEWATER_CONFIG '-n 2'",
+        behave().display()
+    );
     let stdout = cluster.tidewater(&words).ok();
 
     let mut lines: Vec<_> = stdout.lines().collect();
     lines.sort();
-    let line = |rank| format!("rank {rank} of 3 [A]=b c=d [HOME]=unset [-n 2]=unset");
+    let home = std::env::var("HOME").unwrap_or("unset".into());
+    let line = |rank| {
+        format!("rank {rank} of 3 [A]=b c=d [HOME]={home} [TIDEWATER_CONFIG]=unset [-n 2]=unset")
+    };
     assert_eq!(lines, [0, 1, 2].map(line));
 }
 

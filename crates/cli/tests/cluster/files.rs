@@ -19,14 +19,17 @@ fn random_bytes(len: usize) -> Vec<u8> {
 }
 
 #[test]
-fn files_and_folders_are_read_by_base_name_even_after_the_originals_are_gone() {
+fn files_and_folders_are_read_by_their_paths_even_after_the_originals_are_gone() {
     let cluster = TestCluster::start(2);
     fs::create_dir_all(cluster.path("here/data/deep")).unwrap();
     for (name, text) in [("a.txt", "one "), ("data/empty", ""), ("data/deep/b", "two")] {
         fs::write(cluster.path("here").join(name), text).unwrap();
     }
     let options = "--detach --input here/a.txt --input here/data/";
-    let words = format!("run {options} '{}' copy a.txt data/empty data/deep/b", behave().display());
+    let words = format!(
+        "run {options} '{}' copy here/a.txt here/data/empty here/data/deep/b",
+        behave().display()
+    );
     let job = cluster.tidewater(&words).job();
     fs::remove_dir_all(cluster.path("here")).unwrap();
 
@@ -103,7 +106,7 @@ fn the_files_that_a_job_writes_come_back_and_none_overwrites_another() {
 fn a_rank_that_fails_for_want_of_a_file_is_told_which_files_it_can_see() {
     let cluster = TestCluster::start(1);
     let ran = cluster.tidewater(&format!("run -n 2 '{}' copy absent", behave().display()));
-    ran.failed(1, &["could not find \"absent\"", "--input", "another rank"]);
+    ran.failed(1, &["could not find \"/", "/absent\"", "another rank"]);
 }
 
 #[test]
@@ -161,23 +164,25 @@ fn a_rotten_input_on_one_node_is_not_passed_on() {
 }
 
 #[test]
-fn a_local_file_is_replaced_only_when_that_is_asked_for() {
+fn a_file_that_the_job_did_not_see_is_replaced_only_when_that_is_asked_for() {
     let cluster = TestCluster::start(1);
     let text = |name: &str| fs::read_to_string(cluster.path(name)).unwrap();
-    fs::write(cluster.path("rows-0.csv"), "years of work\n").unwrap();
-    let run = format!("run '{}' 1 exit", compiled("rows.c").display());
-    cluster.tidewater(&run).failed(0, &["rows-0.csv", "--overwrite"]);
-    let job = cluster.client().jobs().unwrap()[0].id;
-    let beside = format!("rows-0.csv.job-{job}");
-    assert_eq!([text("rows-0.csv"), text(&beside)], ["years of work\n", "0,0\n"]);
+    let job =
+        cluster.tidewater(&format!("run --detach '{}' leave result 1", behave().display())).job();
+    cluster.succeeded(job);
+    fs::write(cluster.path("result"), "years of work\n").unwrap();
+    cluster.tidewater(&format!("fetch {job}")).failed(125, &["result", "--overwrite"]);
+    let beside = format!("result.job-{job}");
+    assert_eq!([text("result"), text(&beside)], ["years of work\n", "rank 0\n"]);
 
-    assert_eq!(cluster.tidewater(&format!("fetch {job}")).ok(), format!("./{beside}\n"));
+    let again = cluster.tidewater(&format!("fetch {job}"));
+    assert_eq!((again.status, again.stdout), (Some(125), format!("./{beside}\n").into_bytes()));
     fs::write(cluster.path(&beside), "edited\n").unwrap();
-    cluster.tidewater(&format!("fetch {job}")).ok();
-    assert_eq!([text("rows-0.csv"), text(&beside)], ["years of work\n", "edited\n"]);
+    cluster.tidewater(&format!("fetch {job}")).failed(125, &["result"]);
+    assert_eq!([text("result"), text(&beside)], ["years of work\n", "edited\n"]);
 
     cluster.tidewater(&format!("fetch {job} --overwrite")).ok();
-    assert_eq!(text("rows-0.csv"), "0,0\n");
+    assert_eq!(text("result"), "rank 0\n");
 }
 
 #[test]

@@ -33,6 +33,8 @@ pub struct Caller {
     pub is_local_cluster: bool,
     token: TokenHash,
     slot: Slot,
+    /// Its decisions do not wait for the catalog. See [`Caller::prepare`].
+    is_preparing: bool,
 }
 
 /// The holder of the administrator's token.
@@ -64,7 +66,17 @@ impl Caller {
         let ended = clock::now();
         drop(between_plans);
         turns.into_iter().flatten().for_each(|turn| turn.charge(began, ended));
-        self.leader.release(held).await?
+        if self.is_preparing { held.peek() } else { self.leader.release(held).await? }
+    }
+
+    /// Takes steps whose result the client hears of only after a further decision, whose wait for the catalog
+    /// then covers them all. Otherwise each would wait for other requests' commits. An error is held here.
+    pub async fn prepare<T>(&self, steps: impl AsyncFnOnce(Self) -> Result<T>) -> Result<T> {
+        let outcome = steps(Self { is_preparing: true, ..self.clone() }).await;
+        if outcome.is_err() {
+            self.decide(|_| ()).await?;
+        }
+        outcome
     }
 
     /// Decides something about the caller's job or task that `prefix` names.
@@ -176,6 +188,7 @@ impl FromRequestParts<Arc<Controller>> for Caller {
             is_local_cluster: controller.is_local_cluster,
             token,
             slot,
+            is_preparing: false,
         })
     }
 }

@@ -96,7 +96,16 @@ async fn set_suspended(caller: &Caller, job: &str, is_suspended: bool) -> Result
 }
 
 pub async fn remove(caller: Caller, Path(job): Path<String>) -> Result<StatusCode> {
-    caller.with_job(&job, |state, job| state.remove_job(job)).await??;
+    let (id, reader) = caller.with_job(&job, |state, it| (it.job, state.reader_of(it.job))).await?;
+    let has_no_files =
+        reader.is_some() && crate::file_work::changes_of(&caller.leader, id).await?.is_empty();
+    let remove = |state: &mut crate::state::State, job| match state.reader_of(id) {
+        Some(reader) if !has_no_files => Err(crate::error::Error::Refused(format!(
+            "job {reader} runs after job {id}, and may yet read its files; wait for that, or cancel it"
+        ))),
+        _ => state.remove_job(job),
+    };
+    caller.with_job(&job, remove).await??;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -10,7 +10,7 @@ use axum::response::IntoResponse;
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
-use tidewater_model::api::{Health, JobInfo, JobState, NodeState};
+use tidewater_model::api::{Health, JobInfo, JobState, NodeState, ShareInfo};
 use tidewater_protocol::wire::control::{Counters, PAUSE_BOUNDS};
 
 /// Below this, a tenant's relative error is only noise.
@@ -49,6 +49,7 @@ fn render(state: &State, scope: Scope) -> String {
     let rows = shares.iter().filter(|it| it.entitled_cpus >= LEAST_ENTITLED_CPUS);
     let rows = rows.map(|it| (&it.tenant, it.used_cpus / it.entitled_cpus - 1.0));
     page.gauges("share_error_ratio", "Received over due, less 1", "tenant", rows);
+    page.thread_times(&shares);
     let rows = tenants.iter().map(|it| (&it.name, it.threads));
     page.gauges("tenant_threads", "Threads that count against quota", "tenant", rows);
     let rows = tenants.iter().map(|it| (&it.name, it.memory_bytes));
@@ -104,6 +105,10 @@ fn render(state: &State, scope: Scope) -> String {
     page.0
 }
 
+fn escaped(label: impl Display) -> String {
+    label.to_string().replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n")
+}
+
 #[derive(Default)]
 struct Page(String);
 
@@ -113,7 +118,7 @@ impl Page {
     }
 
     fn row(&mut self, name: &str, label: &str, key: impl Display, value: impl Display) {
-        let key = key.to_string().replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n");
+        let key = escaped(key);
         self.0 += &format!("tidewater_{name}{{{label}=\"{key}\"}} {value}\n");
     }
 
@@ -142,6 +147,16 @@ impl Page {
     ) {
         self.head(name, kind, help);
         rows.into_iter().for_each(|(key, value)| self.row(name, label, key, value));
+    }
+
+    fn thread_times(&mut self, shares: &[ShareInfo]) {
+        self.head("thread_seconds_total", "counter", "Time that threads have spent in each state");
+        for share in shares {
+            for (state, seconds) in &share.thread_time.total_s {
+                let labels = format!("tenant=\"{}\",state=\"{state}\"", escaped(&share.tenant));
+                self.0 += &format!("tidewater_thread_seconds_total{{{labels}}} {seconds}\n");
+            }
+        }
     }
 
     fn pauses(&mut self, counted: &Counters) {

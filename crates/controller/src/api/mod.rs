@@ -7,8 +7,10 @@
 mod attempts;
 mod blobs;
 mod caller;
+mod chunks;
 mod connections;
 mod jobs;
+mod late_files;
 mod limits;
 mod listing;
 mod metrics;
@@ -30,7 +32,7 @@ use crate::error::Error;
 use axum::extract::DefaultBodyLimit;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, head, post};
+use axum::routing::{get, head, post, put};
 use axum::{Json, Router, middleware};
 use caller::{Admin, Caller};
 use serde::Deserialize;
@@ -55,9 +57,12 @@ fn router(controller: Arc<Controller>) -> Router {
         .route("/jobs/{job}/tasks", get(jobs::tasks))
         .route("/jobs/{job}/threads", get(jobs::threads))
         .route("/jobs/{job}/log", get(output::log))
+        .route("/jobs/{job}/origin", get(output::origin))
         .route("/jobs/{job}/files", get(output::files))
         .route("/jobs/{job}/file", get(output::file))
+        .route("/jobs/{job}/wants", get(late_files::wants).post(late_files::supply))
         .route("/jobs/{job}/move", post(moves::move_threads))
+        .route("/blobs/{digest}/chunks", put(chunks::offer))
         .route("/cluster", get(nodes::cluster))
         .route("/health", get(nodes::health))
         .route("/overview", get(nodes::overview))
@@ -73,7 +78,8 @@ fn router(controller: Arc<Controller>) -> Router {
         .route("/tenants/{name}", tenant)
         .route("/tenants/{name}/tokens", post(tenants::new_token).delete(tenants::revoke_tokens))
         .layer(RequestBodyTimeoutLayer::new(LONGEST_SILENCE))
-        // That layer would hide the length that an upload declares, so this route keeps its own time.
+        // That layer would hide the length that an upload declares, so these routes keep their own time.
+        .route("/jobs/{job}/wants/{digest}", put(late_files::upload))
         .route("/blobs/{digest}", head(blobs::has).put(blobs::upload));
     public::routes()
         .route("/metrics", get(metrics::metrics))

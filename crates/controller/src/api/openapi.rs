@@ -2,11 +2,13 @@
 
 use serde_json::{Value, json};
 use tidewater_model::api::*;
+use tidewater_model::changes::Origin;
 use utoipa::OpenApi;
 
 #[derive(OpenApi)]
 #[openapi(components(schemas(
     ArrivalInfo,
+    ChunkOffer,
     ClusterInfo,
     Decision,
     Drained,
@@ -14,42 +16,66 @@ use utoipa::OpenApi;
     JobInfo,
     Move,
     Moved,
+    NextPart,
     NodeInfo,
+    Origin,
     OutputFile,
     Overview,
     Problem,
     ShareInfo,
     Submit,
+    Supply,
     TaskPage,
     TenantChange,
     TenantInfo,
     ThreadInfo,
     Token,
-    UsageInfo
+    UsageInfo,
+    Wants
 )))]
 struct Schemas;
 
 /// A request, its body, its reply, and what it does. `[T]` is a list, and `-` is nothing.
 const ROUTES: &[(&str, &str, &str, &str)] = &[
     ("head /v1/blobs/{digest}", "-", "-", "Whether a file with this BLAKE3 digest is stored"),
-    ("put /v1/blobs/{digest}", "bytes", "-", "Upload a program or an input"),
+    (
+        "put /v1/blobs/{digest}?offset&bytes",
+        "bytes",
+        "-",
+        "Upload a program or an input, or a part of one",
+    ),
+    (
+        "put /v1/blobs/{digest}/chunks",
+        "ChunkOffer",
+        "NextPart",
+        "Which part of an upload to send next",
+    ),
     ("post /v1/jobs", "Submit", "JobInfo", "Start a job; a repeat of its key returns the same job"),
     ("get /v1/jobs?state&tenant&name", "-", "[JobInfo]", "List jobs, oldest first"),
     ("get /v1/jobs/{job}?wait_s", "-", "JobInfo", "Show a job, or wait for it to end"),
     ("delete /v1/jobs/{job}", "-", "-", "Delete an ended job, with its output and files"),
-    ("post /v1/jobs/{job}/cancel", "-", "JobInfo", "Cancel a job"),
+    ("post /v1/jobs/{job}/cancel?force&key", "-", "JobInfo", "Cancel a job"),
     ("post /v1/jobs/{job}/suspend", "-", "JobInfo", "Put a job on disk"),
     ("post /v1/jobs/{job}/resume", "-", "JobInfo", "Let a suspended job go on"),
-    ("get /v1/jobs/{job}/log?offset&wait_s", "-", "bytes", "A page of output, in binary"),
+    ("get /v1/jobs/{job}/log?offset&wait_s&tentative", "-", "bytes", "A page of output, in binary"),
     (
-        "get /v1/jobs/{job}/files?all&intact_tasks",
+        "get /v1/jobs/{job}/files?all&changes&intact_tasks",
         "-",
         "[OutputFile]",
         "List the files that a job wrote",
     ),
+    ("get /v1/jobs/{job}/origin", "-", "Origin", "Where a job was submitted"),
     ("get /v1/jobs/{job}/file?thread&name&task", "-", "bytes", "One of a job's files"),
     ("get /v1/jobs/{job}/tasks?offset&state", "-", "TaskPage", "List an array's tasks"),
     ("get /v1/jobs/{job}/threads", "-", "[ThreadInfo]", "List a job's threads"),
+    ("get /v1/jobs/{job}/wants?seen&wait_s", "-", "Wants", "The files that a job waits for"),
+    ("post /v1/jobs/{job}/wants", "Supply", "-", "Send or refuse one of those"),
+    (
+        "put /v1/jobs/{job}/wants/{digest}?file&listing&name&is_code",
+        "bytes",
+        "-",
+        "Upload and send one at once",
+    ),
     ("post /v1/jobs/{job}/move", "Move", "Moved", "Move threads, and reply when they are there"),
     ("get /v1/cluster", "-", "ClusterInfo", "The version, the leader and the token's tenant"),
     ("get /v1/health", "-", "Health", "Whether a machine may be lost now (administrator)"),
@@ -116,7 +142,7 @@ pub fn describe() -> Value {
 fn parameter(name: &str, place: &str, required: bool) -> Value {
     let kind = match name {
         "wait_s" | "since_s" | "shares_after_at" => "number",
-        "offset" | "task" | "from_serial" | "thread" => "integer",
+        "bytes" | "offset" | "seen" | "task" | "from_serial" | "thread" => "integer",
         _ => "string",
     };
     json!({ "name": name, "in": place, "required": required, "schema": { "type": kind } })

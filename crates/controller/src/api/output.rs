@@ -2,7 +2,7 @@
 
 use super::{Caller, Patience};
 use crate::error::{Error, Result};
-use crate::output::{Pieces, Reader, Record};
+use crate::output::{Pieces, Reader, Record, Standing};
 use crate::state::State;
 use crate::store::PIECE_BYTES;
 use axum::body::Body;
@@ -30,6 +30,13 @@ pub struct Position {
 }
 
 #[derive(Deserialize)]
+pub struct Showing {
+    /// Gives output that a crash may yet take back, and a line that says so if one does.
+    #[serde(default)]
+    tentative: bool,
+}
+
+#[derive(Deserialize)]
 pub struct FileName {
     task: Option<u32>,
     thread: u64,
@@ -44,12 +51,16 @@ pub struct Selection {
     /// An earlier client would take a link or a folder for a file.
     #[serde(default)]
     all: bool,
+    /// Adds removals, renames and what lies outside the working folder, which it would take for files too.
+    #[serde(default)]
+    changes: bool,
 }
 
 pub async fn log(
     caller: Caller,
     Path(job): Path<String>,
     Query(Position { offset }): Query<Position>,
+    Query(Showing { tentative }): Query<Showing>,
     Query(patience): Query<Patience>,
 ) -> Result<impl IntoResponse> {
     let deadline = patience.deadline();
@@ -70,10 +81,25 @@ pub async fn log(
             && (reader.offset == offset || Instant::now() < skip_until)
             && let Some(more) = reader.next(PIECE_BYTES).await?
         {
-            let more = more.into_iter().filter_map(|(_, record)| in_log(record));
-            let wanted = more.filter(|record| task.is_none() || record.task == task);
-            // One task's log reads like a plain job's.
-            records.extend(wanted.map(|it| LogRecord { task: it.task.xor(task), ..it }));
+            let wanted = more.into_iter().filter(|(_, it)| task.is_none() || it.task == task);
+            let mut committed_bytes = 0;
+            for (at, record) in wanted {
+                if committed_bytes >= PIECE_BYTES as u64 {
+                    reader.offset = at;
+                    break;
+                }
+                let shown = match &record.standing {
+                    Standing::CommitsText(places) if !tentative => {
+                        committed_bytes += places.iter().map(|it| it.end - it.start).sum::<u64>();
+                        reader.committed(places).await?
+                    }
+                    Standing::Tentative if !tentative => continue,
+                    _ => vec![(at, record)],
+                };
+                // One task's log reads like a plain job's.
+                let shown = shown.into_iter().filter_map(|(_, record)| in_log(record));
+                records.extend(shown.map(|it| LogRecord { task: it.task.xor(task), ..it }));
+            }
         }
         let ended = ended && reader.offset >= span.end;
         let page = LogPage { next_offset: reader.offset, ended, records };
@@ -81,10 +107,15 @@ pub async fn log(
     }
 }
 
-fn in_log(Record { thread, chunk, task }: Record) -> Option<LogRecord> {
+fn in_log(Record { thread, mut chunk, task, .. }: Record) -> Option<LogRecord> {
     let stream = match chunk.stream {
         Stream::Stdout => LogStream::Stdout,
         Stream::Stderr => LogStream::Stderr,
+        Stream::Rollback(_) => {
+            let notice = "was restored from its checkpoint, so what it printed since then is void";
+            chunk.bytes = format!("tidewater: thread {thread}: {notice}\n").into();
+            LogStream::Stderr
+        }
         _ => return None,
     };
     Some(LogRecord { task, thread: thread.0, stream, bytes: chunk.bytes.into() })
@@ -93,7 +124,7 @@ fn in_log(Record { thread, chunk, task }: Record) -> Option<LogRecord> {
 pub async fn files(
     caller: Caller,
     Path(job): Path<String>,
-    Query(Selection { intact_tasks, all }): Query<Selection>,
+    Query(Selection { intact_tasks, all, changes }): Query<Selection>,
 ) -> Result<impl IntoResponse> {
     caller.begin_listing().await;
     let target @ JobRef { job, task } = caller.with_job(&job, |_, it| it).await?;
@@ -105,6 +136,11 @@ pub async fn files(
     if all {
         tokio::task::block_in_place(|| files.extend(listing.links_and_empty_folders()));
     }
+    if changes {
+        tokio::task::block_in_place(|| files.extend(listing.other_changes()));
+    } else {
+        files.retain(|file| file.change.is_none() || !file.name.starts_with('/'));
+    }
     files.retain(|file| task.is_none() || file.task == task);
     if intact_tasks {
         let mut tasks = BTreeSet::from_iter(files.iter().map(|file| file.task));
@@ -115,6 +151,11 @@ pub async fn files(
         files.retain(|file| tasks.contains(&file.task));
     }
     Ok(super::listing::of(files))
+}
+
+pub async fn origin(caller: Caller, Path(job): Path<String>) -> Result<impl IntoResponse> {
+    let origin = caller.with_job(&job, |state, it| state.origin(it.job)).await?;
+    origin.map(axum::Json).ok_or(Error::NotFound(format!("job {job} has no working folder")))
 }
 
 pub async fn file(

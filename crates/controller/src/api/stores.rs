@@ -8,15 +8,12 @@ use crate::stores::{RETRY_BRIEFLY_FOR, StoreClient, listing};
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
 use tidewater_model::objects::{Access, InputUrl, StoreError, Stores, Url};
 use tidewater_model::{JobId, TenantId};
 use tokio::time::{Instant, timeout};
 
-/// A job is admitted if its store is only slow, and its inputs are then listed afterwards.
-const TIMEOUT: Duration = Duration::from_secs(9);
-
-/// A job that `waits_for_others` may read what they write, so its inputs are listed only when it starts.
+/// A job that `waits_for_others` may read what they write, so its inputs are listed once they have ended.
+/// One whose store is only slow is admitted too, and listed afterwards.
 pub async fn check(
     caller: &Caller,
     tenant: TenantId,
@@ -45,6 +42,7 @@ pub async fn check(
         input_mounts: Default::default(),
         unchanged_since: None,
         still_allowed: None,
+        seen_earlier: Vec::new(),
     };
     let (began, failures) = (Instant::now(), AtomicUsize::new(0));
     // One slow failure may still be only that of one node's way to the store.
@@ -56,7 +54,7 @@ pub async fn check(
     let client = StoreClient::new(&caller.leader, &stores, None, &carries_on);
     // Nobody has been told of the job by then, even if the store's clock is a little off.
     let now_s = caller.leader.decide_at_once(|state| state.agreed_unix_s());
-    let halfway = (now_s + TIMEOUT.as_secs_f64() / 2.0) as i64;
+    let halfway = listing::halfway(now_s);
     let (listing_ends, listing_has_ended) = tokio::sync::oneshot::channel();
     let list = async {
         if waits_for_others {
@@ -64,7 +62,7 @@ pub async fn check(
         }
         let limits = caller.limits.as_ref().filter(|_| !stores.inputs.is_empty());
         let _turn = OptionFuture::from(limits.map(|it| it.store_listings.acquire())).await;
-        listing::list(&client).await.map(Some)
+        listing::list(&client, None).await.map(Some)
     };
     let list = list.inspect(|_| _ = listing_ends.send(()));
     let mut places = Vec::new();
@@ -79,15 +77,22 @@ pub async fn check(
         {
             return Ok(());
         }
-        let writer = stores.writer(JobId(rand::random()), None);
+        let writer = stores.writer(JobId(rand::random()));
         let client = StoreClient::new(&caller.leader, &stores, writer, &carries_on);
         places = client.find_places(folder).await?;
         Ok::<_, StoreError>(())
     };
-    let (listed, tried, mounts) = tokio::join!(
-        timeout(TIMEOUT, list),
-        timeout(TIMEOUT, try_output),
-        timeout(TIMEOUT, client.input_mounts())
+    let glance = async {
+        let limits = caller.limits.as_ref().filter(|_| !stores.inputs.is_empty());
+        let _turn = OptionFuture::from(limits.map(|it| it.store_listings.acquire())).await;
+        listing::objects_in_s3_folders(&StoreClient::new(&caller.leader, &stores, None, &|_| false))
+            .await
+    };
+    let (listed, seen, tried, mounts) = tokio::join!(
+        timeout(listing::PROMPT, list),
+        OptionFuture::from(waits_for_others.then(|| timeout(listing::PROMPT, glance))),
+        timeout(listing::PROMPT, try_output),
+        timeout(listing::PROMPT, client.input_mounts())
     );
     let listed = listed
         .unwrap_or(Ok(None))
@@ -97,5 +102,6 @@ pub async fn check(
         .map_err(|why| Error::Refused(format!("cannot write the output: {why}")))?;
     let input_mounts = mounts.ok().filter(|_| listed.is_none()).unwrap_or_default();
     let unchanged_since = (listed.is_none() && !waits_for_others).then_some(halfway);
-    Ok(Some(JobStores { listed, places, input_mounts, unchanged_since, ..stores }))
+    let seen_earlier = seen.and_then(|it| it.ok()).unwrap_or_default();
+    Ok(Some(JobStores { listed, places, input_mounts, unchanged_since, seen_earlier, ..stores }))
 }

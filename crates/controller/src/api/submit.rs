@@ -36,29 +36,32 @@ const ASK_EVERY: Duration = Duration::from_millis(5);
 
 pub async fn submit(caller: Caller, Json(submit): Json<Submit>) -> Result<Json<JobInfo>> {
     check(&submit).map_err(Error::Invalid)?;
-    let terms = terms_of(&submit.batch).map_err(Error::Invalid)?;
+    let mut terms = terms_of(&submit.batch).map_err(Error::Invalid)?;
     let find = |state: &mut State| {
         let tenant = state.tenant_for(caller.scope, submit.tenant.as_deref())?;
         Ok((tenant, state.submitted(tenant, &submit.key).map(|job| state.job(job))))
     };
-    let tenant = match caller.decide(find).await?? {
-        (_, Some(earlier)) => return Ok(Json(earlier)),
+    let tenant = match caller.prepare(async |it| it.decide(find).await?).await? {
+        (_, Some(earlier)) => return caller.decide(|_| Json(earlier)).await,
         (tenant, None) => tenant,
     };
     let after = match &submit.batch.after[..] {
         [] => Vec::new(),
         names => caller.decide(|state| find_all(state, caller.scope, names)).await??,
     };
+    let asked = terms.origin.clone();
+    if let Some(origin) = terms.origin.as_mut().filter(|it| !it.earlier.is_empty()) {
+        let allowed = |state: &mut State| {
+            state.allowed_earlier(Scope::Tenant(tenant), &after, &origin.earlier)
+        };
+        std::sync::Arc::make_mut(origin).earlier = caller.decide(allowed).await?;
+    }
     let queues = submit.batch.queue || terms.array.is_some() || !after.is_empty();
     let stores = super::stores::check(&caller, tenant, &submit.stores, !after.is_empty()).await?;
     let queues = queues || stores.as_ref().is_some_and(|it| it.listed.is_none());
     let digests = [submit.program].into_iter().chain(submit.inputs.iter().map(|it| it.digest));
     let digests = Vec::from_iter(digests);
-    let sizes = keep_again(&caller, Some(tenant), &digests).await?;
-    caller.leader.decide_at_once(|state| {
-        state.end_preparation(caller.scope.tenant(), &digests);
-        state.end_preparation(Some(tenant), &digests);
-    });
+    let sizes = caller.prepare(async |it| keep_again(&it, Some(tenant), &digests).await).await?;
     let footprint = inspect(&caller.leader.store, &submit, sizes[0])?;
     let key = if planted(Bug::SkipSubmissionDedup) {
         rand::random::<u64>().to_string()
@@ -91,6 +94,9 @@ pub async fn submit(caller: Caller, Json(submit): Json<Submit>) -> Result<Json<J
                 // One may have been removed meanwhile, and with it the record of how it ended.
                 let ids = Vec::from_iter(admission.after.iter().map(JobId::to_string));
                 find_all(state, caller.scope, &ids)?;
+                if let Some(origin) = &asked {
+                    state.check_earlier_files_exist(&admission.after, origin)?;
+                }
             }
             if caller.scope != Scope::Admin && is_new {
                 state.check_records(
@@ -102,6 +108,8 @@ pub async fn submit(caller: Caller, Json(submit): Json<Submit>) -> Result<Json<J
                 )?;
             }
             let job = state.admit(&admission, has_waited)?;
+            state.end_preparation(caller.scope.tenant(), &digests);
+            state.end_preparation(Some(tenant), &digests);
             state.settle();
             Ok(state.job(job))
         });
@@ -134,6 +142,8 @@ fn terms_of(batch: &Batch) -> Result<Terms, String> {
         label: batch.label.clone(),
         array: array.map_err(|bad| format!("the array cannot be run: {bad}"))?,
         time_limit: time_limit.transpose()?,
+        origin: batch.origin.clone().map(Into::into),
+        is_attached: batch.attached,
     })
 }
 
@@ -162,6 +172,14 @@ fn check(submit: &Submit) -> Result<(), String> {
         + submit.stores.urls().map(|url| url.to_string().len()).sum::<usize>();
     if submit.ranks == 0 {
         return Err("a job needs at least one thread; raise -n".into());
+    } else if submit.cpus == 0 {
+        return Err("a rank needs at least one CPU; raise --cpus".into());
+    } else if submit.cpus > 1 && (submit.ranks > 1 || submit.recovery == Some(Recovery::Job)) {
+        return Err(
+            "--cpus is for a job of one rank, so it goes with neither -n nor `--recovery job`; \
+                    give independent ranks as --array, or run a rank for each core"
+                .into(),
+        );
     } else if submit.key.is_empty() || submit.name.is_empty() {
         return Err("a job needs a name, and a key that its retries share".into());
     } else if submit.key.len().max(submit.name.len()) > LONGEST_NAME_BYTES {
@@ -207,7 +225,11 @@ fn inspect(store: &Store, submit: &Submit, bytes: u64) -> Result<Footprint> {
     }
     let mut footprint = block_in_place(|| {
         let head = store.blobs().read(submit.program, 0, HEAD_BYTES).map_err(store_error)?;
-        program::inspect_head(&head, bytes)
+        let place =
+            Some(program::headers_place(&head)).filter(|it| it.end <= bytes).unwrap_or_default();
+        let headers =
+            store.blobs().read(submit.program, place.start, (place.end - place.start) as usize);
+        program::inspect_parts(&head, &headers.map_err(store_error)?, bytes)
             .map_err(|bad| Error::Invalid(format!("cannot run {name}: {bad}")))
     })?;
     let has_input = |name| submit.inputs.iter().any(|input| input.name == name);
@@ -278,6 +300,7 @@ fn specify(submit: Submit, program: Footprint, input_sizes: &[u64]) -> Result<Jo
         memory_cap_bytes,
         checkpoint_every,
         recovery,
+        cpus: submit.cpus,
         publishes: submit.stores.output.is_some(),
         has_remote_inputs: !submit.stores.inputs.is_empty(),
     })

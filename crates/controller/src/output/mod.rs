@@ -3,13 +3,16 @@
 //! A job's output is a row of segments, one for each leader that took some. Each frame holds a
 //! [`Record`]. An offset counts bytes across the whole row, so it survives a failover.
 
-mod links;
+mod commits;
+pub mod links;
 mod listings;
+mod order;
 mod pieces;
 mod reader;
 mod voided;
 mod writer;
 
+pub use commits::Standing;
 pub use pieces::{Piece, Pieces};
 pub use reader::{File, Files, Reader};
 
@@ -23,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_model::{Epoch, JobId, JobRef, ThreadId, ThreadKey};
+use tidewater_protocol::tentative;
 use tidewater_protocol::wire::cell::Sender;
 use tidewater_protocol::wire::control::{Mark, OutputChunk};
 use tokio::sync::{OwnedMutexGuard, mpsc};
@@ -36,6 +40,8 @@ pub struct Record {
     /// An array's tasks all write to its output.
     #[serde(default)]
     pub task: Option<u32>,
+    #[serde(default)]
+    pub standing: Standing,
 }
 
 /// A thread, with its task if the job is an array.
@@ -71,14 +77,17 @@ impl Leader {
     ) -> Result<Vec<Mark>> {
         let find = |state: &State, key: &ThreadKey| {
             let JobRef { job, task } = state.reference(key.job)?;
-            Some((job, (task, key.thread)))
+            Some((job, (task, key.thread), state.is_wide(key.job)))
         };
         let authors =
             self.decide_at_once(|state| Vec::from_iter(chunks.iter().map(|it| find(state, &it.0))));
         let mut by_job = BTreeMap::<JobId, Vec<_>>::new();
         for ((key, epoch, chunk), author) in chunks.into_iter().zip(&authors) {
-            let Some((job, (task, thread))) = *author else { continue };
-            by_job.entry(job).or_default().push((key, epoch, Record { thread, chunk, task }));
+            let Some((job, (task, thread), is_wide)) = *author else { continue };
+            let is_tentative = is_wide && tentative::is_tentative(&chunk);
+            let standing = if is_tentative { Standing::Tentative } else { Standing::Final };
+            let record = Record { thread, chunk, task, standing };
+            by_job.entry(job).or_default().push((key, epoch, record));
         }
         let deliveries = by_job.into_iter().map(async |(job, records)| {
             let (delivery, stored) = Delivery::new(sender.clone(), records);
@@ -99,7 +108,7 @@ impl Leader {
         if let Some(trouble) = trouble.filter(|_| ends.is_empty()) {
             return Err(trouble);
         }
-        let end = |(job, author)| ends.get(&job)?.get(&author).copied();
+        let end = |(job, author, _)| ends.get(&job)?.get(&author).copied();
         Ok(authors.into_iter().map(|it| it.and_then(end).unwrap_or_default()).collect())
     }
 

@@ -1,7 +1,7 @@
 //! Reads confirmed output back: in order, or one file of it.
 
 use super::pieces::SpanDecoder;
-use super::{Author, Record};
+use super::{Author, Record, Standing};
 use crate::error::{Error, Result};
 use crate::store::{PIECE_BYTES, Segment, Store, is_lost};
 use std::collections::BTreeMap;
@@ -9,6 +9,7 @@ use std::io::ErrorKind::{InvalidData, InvalidInput};
 use std::ops::Range;
 use std::sync::Arc;
 use tidewater_model::api::OutputFile;
+use tidewater_model::changes::{Change, Edit};
 use tidewater_model::units::Size;
 use tidewater_model::{ThreadId, stored};
 use tidewater_protocol::chunks::LARGEST_FILE_BYTES;
@@ -30,10 +31,13 @@ pub struct Files {
     /// About what this takes.
     pub memory_bytes: usize,
     pub files: BTreeMap<(Author, String), File>,
-    pub published: crate::stores::names::PublishedNames,
+    pub array_names: Option<crate::stores::array_names::ArrayNames>,
     /// Those of its files and folders that are not the usual ones.
     modes: BTreeMap<Author, BTreeMap<String, u16>>,
     others: BTreeMap<Author, BTreeMap<String, Other>>,
+    /// As much of each path's encoded change as has come.
+    changes: BTreeMap<Author, BTreeMap<String, Vec<u8>>>,
+    pub order: super::order::Order,
     /// Where each stopped thread's latest delivery began.
     deliveries: BTreeMap<Author, u64>,
     /// What the earlier ones had, for [`Stream::Kept`].
@@ -89,11 +93,6 @@ impl File {
             file.starts.truncate(kept);
         }
         file
-    }
-
-    /// Whether a published copy of it could bear this second of Unix time.
-    pub fn may_have_time(&self, at: i64) -> bool {
-        self.modified_ns.is_none_or(|ns| ns.div_euclid(1_000_000_000) == at)
     }
 
     /// Nothing is done in proportion to its size before this. A hole costs no storage, so a worker
@@ -186,20 +185,39 @@ impl Files {
     }
 
     /// The same, and then the links that lead to one of those, each with that file and its name.
-    pub fn to_publish(
-        &self,
+    pub fn to_publish<'a>(
+        &'a self,
         task: Option<u32>,
-    ) -> impl Iterator<Item = (u64, &str, (&str, &File))> {
+        folder: &'a str,
+    ) -> impl Iterator<Item = (u64, &'a str, (&'a str, &'a File))> {
         let threads = self.others.range((task, ThreadId(0))..=(task, ThreadId(u64::MAX)));
         let links = threads.flat_map(move |(&author, left)| {
             left.keys().filter_map(move |name| {
-                let end = super::links::follow(name, |path| left.get(path)?.link())?;
+                let end = super::links::follow(name, folder, |path| left.get(path)?.link())?;
                 let ((_, end), file) =
                     self.files.get_key_value(&(author, end)).filter(|it| it.1.is_whole())?;
                 (end != name).then_some((author.1.0, name.as_str(), (end.as_str(), file)))
             })
         });
         self.of_task(task).map(|(thread, name, file)| (thread, name, (name, file))).chain(links)
+    }
+
+    /// The rest of its links, each of which says where it ends: at a name in the job's folder, or else at `/`.
+    pub fn other_links_of(
+        &self,
+        task: Option<u32>,
+        folder: &str,
+    ) -> impl Iterator<Item = OutputFile> {
+        let threads = self.others.range((task, ThreadId(0))..=(task, ThreadId(u64::MAX)));
+        threads.flat_map(move |(&author, left)| {
+            left.iter().filter(|it| matches!(it.1, Other::Link(_))).filter_map(move |(name, _)| {
+                let end = super::links::follow(name, folder, |path| left.get(path)?.link());
+                let key = (author, end.filter(|end| end != name).unwrap_or_else(|| "/".into()));
+                let is_copied = self.files.get(&key).is_some_and(File::is_whole);
+                let about = self.describe(author, name, &File::default());
+                (!is_copied).then_some(OutputFile { link: Some(key.1), ..about })
+            })
+        })
     }
 
     pub fn list(&self) -> Vec<OutputFile> {
@@ -251,7 +269,24 @@ impl Files {
             modified_ns: file.modified_ns,
             link: None,
             is_folder: false,
+            change: self.change(author, name),
         }
+    }
+
+    pub fn change(&self, author: Author, name: &str) -> Option<Change> {
+        stored::decode(self.changes.get(&author)?.get(name)?).ok()
+    }
+
+    /// Those that leave no file, link or empty folder of the thread's own.
+    pub fn other_changes(&self) -> impl Iterator<Item = OutputFile> {
+        let all = self.changes.iter().flat_map(|(&by, all)| all.keys().map(move |it| (by, it)));
+        all.filter(|(by, name)| !self.others.get(by).is_some_and(|it| it.contains_key(*name)))
+            .map(|(author, name)| self.describe(author, name, &File::default()))
+            .filter(|file| {
+                let has_bytes =
+                    |it: &Change| matches!(it.edit, Edit::Written | Edit::Appended { .. });
+                file.change.as_ref().is_some_and(|it| !has_bytes(it))
+            })
     }
 
     pub fn written_by(&self, author: Author) -> impl Iterator<Item = (&(Author, String), &File)> {
@@ -276,6 +311,36 @@ impl Files {
         Ok(Some(Vec::new()))
     }
 
+    /// The records of files that these make final, each with its length. Contents are left out, as there may be very many.
+    async fn final_records(
+        &mut self,
+        reader: &mut Reader,
+        records: Vec<(u64, Record)>,
+    ) -> Result<Vec<(u64, Record, u64)>> {
+        let mut all = Vec::new();
+        for (offset, record) in records {
+            let records = match &record.standing {
+                Standing::Final => vec![(offset, record)],
+                Standing::CommitsFiles(places) => match reader.committed(places).await {
+                    Err(Error::Lost(why)) => {
+                        self.losses.extend(places.iter().map(|it| (it.clone(), why.clone())));
+                        continue;
+                    }
+                    records => records?,
+                },
+                Standing::Tentative | Standing::CommitsText(_) => continue,
+            };
+            for (offset, mut record) in records {
+                let len = record.chunk.bytes.len() as u64;
+                if let Stream::File(_) = record.chunk.stream {
+                    record.chunk.bytes = Default::default();
+                }
+                all.push((offset, record, len));
+            }
+        }
+        Ok(all)
+    }
+
     /// Lists whatever has been confirmed since the last call, and is not lost.
     pub async fn catch_up(&mut self, store: Arc<Store>, segments: Vec<Segment>) -> Result<()> {
         let mut reader = Reader::new(store, segments, self.listed_to);
@@ -288,7 +353,7 @@ impl Files {
         }
         reader.offset = self.listed_to;
         while let Some(records) = self.next_past_losses(&mut reader).await? {
-            for (offset, record) in records {
+            for (offset, record, len) in self.final_records(&mut reader, records).await? {
                 let (author, chunk) = (record.author(), record.chunk);
                 if let name_bytes @ 1.. = chunk.stream.name_bytes() {
                     self.memory_bytes += name_bytes + size_of::<((Author, String), File)>();
@@ -298,7 +363,7 @@ impl Files {
                     if self.deliveries.contains_key(&author) {
                         file.starts.push((chunk.offset, file.bytes));
                     }
-                    file.bytes += chunk.bytes.len() as u64;
+                    file.bytes += len;
                     file.records.push(offset);
                 } else if let Stream::Spans(name) = chunk.stream {
                     let file = self.files.entry((author, name)).or_default();
@@ -324,7 +389,17 @@ impl Files {
                             chunk.bytes.iter().take(Stream::LONGEST_NAME_BYTES + 1 - target.len()),
                         );
                     }
+                } else if let Stream::Change(name) = chunk.stream {
+                    let change = self.changes.entry(author).or_default().entry(name).or_default();
+                    let len = chunk.bytes.len().min(Change::MOST_BYTES - change.len());
+                    change.extend(&chunk.bytes[..len]);
+                    self.memory_bytes += len;
+                } else if let Stream::ChangedAt(name, time) = chunk.stream {
+                    self.order.note_change(author, name, time);
+                } else if let Stream::ReadAt(name, time) = chunk.stream {
+                    self.order.note_read(author, name, time);
                 } else if chunk.stream == Stream::Restart {
+                    self.changes.remove(&author);
                     self.others.remove(&author);
                     let modes = self.modes.remove(&author).unwrap_or_default();
                     let void = Vec::from_iter(self.written_by(author).map(|(key, _)| key.clone()));

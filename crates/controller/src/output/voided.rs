@@ -1,4 +1,4 @@
-//! Counts the stored bytes of files whose delivery began again, as after a crash. Nobody can fetch them.
+//! Counts the stored bytes that a crash has voided: files whose delivery began again, and tentative output. Nobody can fetch them.
 
 use super::Author;
 use std::collections::BTreeMap;
@@ -21,12 +21,21 @@ impl Voided {
             | Stream::Modified(..)
             | Stream::EmptyFolder(_)
             | Stream::Link(_)
+            | Stream::Change(_)
+            | Stream::ChangedAt(..)
+            | Stream::ReadAt(..)
             | Stream::Kept(..)
             | Stream::Spans(_)
             | Stream::Length(..) => *self.standing_bytes.entry(thread).or_default() += bytes,
             Stream::Restart => self.bytes += self.standing_bytes.remove(&thread).unwrap_or(0),
             Stream::Stdout | Stream::Stderr => {}
+            Stream::Captured | Stream::Commit(_) | Stream::Rollback(_) | Stream::Close(_) => {}
         }
+    }
+
+    pub fn note_rollback(&mut self, thread: Author, bytes: u64) {
+        self.bytes += bytes;
+        self.standing_bytes.entry(thread).and_modify(|it| *it = it.saturating_sub(bytes));
     }
 
     pub fn retain(&mut self, may_write: impl Fn(Author) -> bool) {

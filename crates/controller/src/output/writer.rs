@@ -5,11 +5,14 @@
 //! recorded is as if it had never been: the next writer starts a segment of its own, and the
 //! threads send it again.
 
+use super::commits::{self, Standing};
 use super::pieces::SpanDecoder;
 use super::voided::Voided;
 use super::{Author, Reader, Record};
 use crate::error::{Error, Result};
 use crate::leader::Leader;
+use crate::state::State;
+use crate::storage::Output;
 use crate::store::{Item, PIECE_BYTES, Segment, frames};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -18,6 +21,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use tidewater_model::{Epoch, JobId, JobRef, ThreadKey};
 use tidewater_protocol::chunks::Span;
+use tidewater_protocol::tentative;
 use tidewater_protocol::wire::cell::Sender;
 use tidewater_protocol::wire::control::{Mark, OutputChunk, Stream};
 use tidewater_sabotage::{Bug, Step, planted, reach};
@@ -80,12 +84,17 @@ struct Writer {
 /// The segment being written, as it is on this controller's disk.
 struct Open {
     segment: Segment,
+    /// How much output comes before it.
+    start: u64,
     confirmed_len: u64,
     ends: Ends,
     /// How many of them were left when those of ended threads were last dropped.
     ends_kept: usize,
     voided: Voided,
     spans: BTreeMap<Author, SpanDecoder>,
+    uncommitted: commits::ByAuthor,
+    /// What lies past `confirmed_len`.
+    unconfirmed: Vec<(ThreadKey, Output)>,
 }
 
 /// What some records would add to the open segment.
@@ -95,10 +104,12 @@ struct Batch {
     frames: Vec<u8>,
     taken: Vec<(Author, Stream, u64)>,
     spans: BTreeMap<Author, SpanDecoder>,
-    /// By the job itself, or by each of its tasks.
-    added_bytes: BTreeMap<JobId, u64>,
-    /// The threads that deliver files, with the bytes of those and the chunks that they name.
-    named: BTreeMap<ThreadKey, (u64, Vec<Range<u64>>)>,
+    tentative: commits::Changes,
+    /// How many bytes of tentative records become void.
+    rolled_back: Vec<(Author, u64)>,
+    added: BTreeMap<ThreadKey, Output>,
+    /// The threads that deliver files, with the chunks that they name.
+    named: BTreeMap<ThreadKey, Vec<Range<u64>>>,
 }
 
 impl Writer {
@@ -118,7 +129,9 @@ impl Writer {
                         record.chunk.stream == Stream::Restart && state.has_delivered_files(key);
                     // It makes a listing copy what it has, so no other job may send it.
                     let is_forbidden = matches!(record.chunk.stream, Stream::Kept(..))
-                        && !state.is_of_first_release(key.job);
+                        && !state.is_of_first_release(key.job)
+                        || record.chunk.stream.is_about_commits()
+                            && record.standing == Standing::Final;
                     state.is_current(sender, key, epoch) && !voids_delivery && !is_forbidden
                 };
             writers
@@ -142,16 +155,16 @@ impl Writer {
                 state.note_voided_output(job, open.voided.bytes);
                 take(&mut batch.named)
                     .into_iter()
-                    .for_each(|(key, (bytes, chunks))| state.note_delivery(key, bytes, chunks));
+                    .for_each(|(key, chunks)| state.note_delivery(key, chunks));
                 let written_bytes = open.segment.len - open.confirmed_len;
-                state.make_room_for_output(job, written_bytes, take(&mut batch.added_bytes))
+                state.admit_output(job, written_bytes, &mut batch.added)
             });
             if !refused.is_empty() {
                 records.retain(|(key, ..)| !refused.contains(&key.job));
                 batch = open.frame(&records);
             }
         }
-        let Batch { ends, frames, taken, spans, .. } = batch;
+        let Batch { ends, frames, taken, spans, tentative, rolled_back, added, .. } = batch;
         if !frames.is_empty() {
             match leader.store.extend(open.segment, &frames) {
                 Ok(longer) => open.segment = longer,
@@ -162,9 +175,12 @@ impl Writer {
             }
             open.ends.extend(&ends);
             open.spans.extend(spans);
+            open.unconfirmed.extend(added);
             taken
                 .iter()
                 .for_each(|(thread, stream, bytes)| open.voided.note(*thread, stream, *bytes));
+            rolled_back.into_iter().for_each(|(by, bytes)| open.voided.note_rollback(by, bytes));
+            tentative.apply(&mut open.uncommitted);
         }
         if open.ends.len() > 2 * open.ends_kept + SPARE_ENDS {
             // A thread that is gone for good can write no more, and a job may spawn without end.
@@ -177,6 +193,7 @@ impl Writer {
             });
             open.voided.retain(|thread| open.ends.contains_key(&thread));
             open.spans.retain(|thread, _| open.ends.contains_key(thread));
+            open.uncommitted.retain(|thread, _| open.ends.contains_key(thread));
             open.ends_kept = open.ends.len();
         }
         if open.confirmed_len < open.segment.len {
@@ -186,7 +203,11 @@ impl Writer {
                 return Err(cannot_store(error));
             }
             reach(Step::OutputCopied);
-            leader.decide(|state| state.extend_output(job, segment, &writers)).await??;
+            let confirm = |state: &mut State| {
+                state.spend_grants(take(&mut open.unconfirmed));
+                state.extend_output(job, segment, &writers)
+            };
+            leader.decide(confirm).await??;
             open.confirmed_len = segment.len;
         }
         Ok(ends)
@@ -210,18 +231,25 @@ impl Open {
         for (key, record, is_current) in records {
             let (thread, OutputChunk { stream, bytes, .. }) = (record.author(), &record.chunk);
             let known = self.ends.get(&thread).copied().unwrap_or_default();
-            let (end, before) = (batch.ends.entry(thread).or_insert(known), batch.frames.len());
+            batch.ends.entry(thread).or_insert(known);
+            let before = batch.frames.len();
             if !is_current {
                 continue;
             }
-            let new_len = take_new(record, end, &mut batch.frames, self.segment.len);
+            let new_len = batch.take_new(record, self);
             let framed_bytes = (batch.frames.len() - before) as u64;
             if framed_bytes == 0 {
                 continue;
             }
-            *batch.added_bytes.entry(key.job).or_default() += framed_bytes;
+            let added = batch.added.entry(*key).or_default();
+            match stream {
+                Stream::Stdout | Stream::Stderr => added.printed_bytes += framed_bytes,
+                _ => added.delivered_bytes += framed_bytes,
+            }
             match stream {
                 Stream::Stdout | Stream::Stderr => {}
+                Stream::Captured | Stream::Commit(_) | Stream::Close(_) => {}
+                Stream::Rollback(_) => _ = batch.spans.insert(thread, SpanDecoder::default()),
                 Stream::Restart => {
                     // It makes room for the rest of this batch, and does no harm if it comes again.
                     self.voided.note(thread, stream, framed_bytes);
@@ -232,9 +260,9 @@ impl Open {
                     let so_far = || self.spans.get(&thread).cloned().unwrap_or_default();
                     let spans = batch.spans.entry(thread).or_insert_with(so_far);
                     spans.push(&bytes[bytes.len() - new_len..]);
-                    batch.named.entry(*key).or_default().1.extend(spans.map(Span::chunks));
+                    batch.named.entry(*key).or_default().extend(spans.map(Span::chunks));
                 }
-                _ => batch.named.entry(*key).or_default().0 += framed_bytes,
+                _ => _ = batch.named.entry(*key).or_default(),
             }
             batch.taken.push((thread, stream.clone(), framed_bytes));
         }
@@ -248,7 +276,11 @@ impl Open {
         opening: &mut JoinSet<Result<Self>>,
     ) -> Result<Self> {
         if opening.is_empty() {
-            let (segments, _) = leader.decide(|state| state.output(job)).await?;
+            let (mut segments, _) = leader.decide_at_once(|state| state.output(job));
+            if !segments.is_empty() {
+                // What they hold will be confirmed again, so their record must be durable.
+                (segments, _) = leader.decide(|state| state.output(job)).await?;
+            }
             let bytes: u64 = segments.iter().map(|segment| segment.len).sum();
             let open =
                 Self::after_confirmed(Reader::new(leader.store.clone(), segments, 0), is_array);
@@ -265,6 +297,7 @@ impl Open {
     /// a loss, which fails only the tasks that were running then.
     async fn after_confirmed(mut reader: Reader, is_array: bool) -> Result<Self> {
         let (mut ends, mut voided) = (Ends::new(), Voided::default());
+        let mut uncommitted = commits::ByAuthor::new();
         loop {
             let records = match reader.next(PIECE_BYTES).await {
                 Err(Error::Lost(_)) if is_array => {
@@ -280,41 +313,74 @@ impl Open {
                 let end = ends.entry(record.author()).or_default();
                 *end = end.before(chunk).after(&chunk.bytes);
                 voided.note(record.author(), &chunk.stream, next_at - at);
+                if record.standing == Standing::Tentative {
+                    let settled =
+                        uncommitted.entry(record.author()).or_default().note(chunk, *at..next_at);
+                    voided.note_rollback(record.author(), settled.void_bytes);
+                }
             }
         }
         Ok(Self {
             segment: Segment { id: rand::random(), len: 0 },
+            start: reader.offset,
             confirmed_len: 0,
+            uncommitted,
             ends,
             ends_kept: 0,
             voided,
             spans: BTreeMap::new(),
+            unconfirmed: Vec::new(),
         })
     }
 }
 
-/// Frames the part of a record that lies past `end`, unless it would leave a gap. Returns that part's length.
-fn take_new(record: &Record, end: &mut Mark, frames: &mut Vec<u8>, start: u64) -> usize {
-    let Record { thread, ref chunk, task } = *record;
-    if planted(Bug::SkipOutputDedup) {
-        end.offset = chunk.offset;
+impl Batch {
+    /// Frames the part of a record that is new, unless it would leave a gap. Returns that part's length.
+    fn take_new(&mut self, record: &Record, open: &Open) -> usize {
+        let (author, mut chunk) = (record.author(), record.chunk.clone());
+        let (mut end, is_tentative) = (self.ends[&author], record.standing == Standing::Tentative);
+        if planted(Bug::SkipOutputDedup) {
+            end.offset = chunk.offset;
+        }
+        if is_tentative
+            && chunk.offset >= end.offset
+            && !self.tentative.list(&open.uncommitted, author, &chunk.stream).admits(&chunk.stream)
+        {
+            chunk = tentative::refusal();
+        }
+        if !chunk.bytes.is_empty() {
+            end = end.before(&chunk);
+        }
+        let known = end.offset.checked_sub(chunk.offset);
+        let known = known.filter(|_| chunk.stream.name_bytes() <= Stream::LONGEST_NAME_BYTES);
+        let new = known.and_then(|it| chunk.bytes.get(it as usize..)).unwrap_or_default();
+        for piece in new.chunks(PIECE_BYTES) {
+            let (stream, bytes) = (chunk.stream.clone(), chunk.bytes.slice_ref(piece));
+            let chunk = OutputChunk { offset: end.offset, stream, bytes };
+            let record = Record { chunk, standing: record.standing.clone(), ..*record };
+            let place = self.push(&record, open);
+            end = end.after(piece);
+            if is_tentative {
+                let list = self.tentative.list(&open.uncommitted, author, &record.chunk.stream);
+                let settled = list.note(&record.chunk, place);
+                self.rolled_back
+                    .extend((settled.void_bytes > 0).then_some((author, settled.void_bytes)));
+                commits::records(author, end.offset, &settled)
+                    .iter()
+                    .for_each(|it| _ = self.push(it, open));
+            }
+        }
+        self.ends.insert(author, end);
+        new.len()
     }
-    if !chunk.bytes.is_empty() {
-        *end = end.before(chunk);
+
+    /// Returns where in the job's output the record will lie.
+    fn push(&mut self, record: &Record, open: &Open) -> Range<u64> {
+        let (start, before) = (open.start + open.segment.len, self.frames.len() as u64);
+        let payload = postcard::to_stdvec(record).expect("it always serialises");
+        frames::encode(&mut self.frames, open.segment.len, &payload);
+        start + before..start + self.frames.len() as u64
     }
-    let Some(known) = end.offset.checked_sub(chunk.offset) else { return 0 };
-    if chunk.stream.name_bytes() > Stream::LONGEST_NAME_BYTES {
-        return 0;
-    }
-    let new = chunk.bytes.get(known as usize..).unwrap_or_default();
-    for piece in new.chunks(PIECE_BYTES) {
-        let (stream, bytes) = (chunk.stream.clone(), chunk.bytes.slice_ref(piece));
-        let record =
-            Record { thread, task, chunk: OutputChunk { offset: end.offset, stream, bytes } };
-        frames::encode(frames, start, &postcard::to_stdvec(&record).expect("it always serialises"));
-        *end = end.after(piece);
-    }
-    new.len()
 }
 
 fn cannot_store(error: io::Error) -> Error {

@@ -4,6 +4,7 @@
 //!
 //! Invariant: a node speaks only for the name in its certificate.
 
+mod late_files;
 mod queues;
 
 use crate::controller::Controller;
@@ -70,6 +71,7 @@ impl Call {
                 | Request::Leave(seen, _)
                 | Request::Drain(seen, ..)
                 | Request::RemoteInputs(seen, _)
+                | Request::LateFile(seen, ..)
                 | Request::StoreError(seen, ..),
                 Ok(leader),
             ) if !leader.lineage.includes(seen) => {
@@ -124,6 +126,9 @@ impl Call {
                 let noted = state.check_session(&sender).map(|()| state.on_store_error(job, error));
                 noted.map_or_else(refusal, |()| Reply::Noted)
             }),
+            (Request::LateFile(_, job, key), Ok(leader)) => {
+                self.later(async move { late_files::find(&leader, &sender, job, &key).await })
+            }
             (Request::Ask(seen, question), Ok(leader)) => {
                 let replies = answer_all(leader, vec![(sender, seen, question)]);
                 self.later(async move { Ok(replies.await?.remove(0)) });

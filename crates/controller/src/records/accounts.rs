@@ -22,6 +22,8 @@ pub struct Account {
     /// How much of its running time went to work that faults have undone.
     #[serde(default)]
     pub undone: Duration,
+    #[serde(default)]
+    pub times: tidewater_model::thread_time::Times,
 }
 
 /// All that is kept of a task that has ended.

@@ -21,12 +21,16 @@ pub struct JobStores {
     /// What nodes had mounted around its inputs at submission, if those are listed later.
     #[serde(default)]
     pub input_mounts: BTreeSet<Mount>,
-    /// Set if the listing at submission was too slow. No input may have changed after this second of Unix time.
+    /// Set once a listing is due that submission did not make. If it is late, no input may have changed after this
+    /// second of Unix time.
     #[serde(default)]
     pub unchanged_since: Option<i64>,
     /// Takes the place of the list in `access`, once a store that the job uses has been withdrawn.
     #[serde(default)]
     pub still_allowed: Option<Vec<AllowedStore>>,
+    /// What its folders in S3 held at submission, and once its dependencies had published there. A late listing must still show all of it.
+    #[serde(default)]
+    pub seen_earlier: Vec<Url>,
 }
 
 /// How far a job's files have been published.
@@ -42,7 +46,17 @@ pub struct Publication {
     pub is_complete: bool,
 }
 
-/// What is kept of an array that may have published files, to tell whose those are.
+/// What a job's user is told of, once for each job or array.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum PublishingNotice {
+    Clash,
+    Replaced,
+    Blocked,
+    Outside,
+    Unprintable,
+}
+
+/// 0.3.0 stored these with each tenant. Nothing uses them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RemovedArray {
     /// In seconds of Unix time.
@@ -53,6 +67,17 @@ pub struct RemovedArray {
 }
 
 impl JobStores {
+    /// Whether one of its input folders overlaps the other's output, on the same S3 server.
+    pub fn reads_s3_output_of(&self, other: &Self) -> bool {
+        let endpoints = [self, other].map(|it| it.access.s3.as_ref().map(|s3| &s3.endpoint));
+        let Some(output) = other.output.as_ref().filter(|it| it.bucket().is_some()) else {
+            return false;
+        };
+        let mut folders = self.inputs.iter().map(|it| &it.url).filter(|it| it.is_folder());
+        endpoints[0] == endpoints[1]
+            && folders.any(|it| it.path_in(output).or(output.path_in(it)).is_some())
+    }
+
     pub fn current_access(&self) -> Access {
         let allowed = self.still_allowed.as_ref().unwrap_or(&self.access.allowed).clone();
         Access { allowed, s3: self.access.s3.clone() }
@@ -84,9 +109,9 @@ impl JobStores {
         self.access.store_of(url) == other.access.store_of(url) && !has_moved
     }
 
-    pub fn writer(&self, job: JobId, task: Option<u32>) -> Option<Writer> {
+    pub fn writer(&self, job: JobId) -> Option<Writer> {
         let (tag, places) = (job.to_string(), self.places.clone());
-        Some(Writer { tag, task, folder: self.output.clone()?, places })
+        Some(Writer { tag, folder: self.output.clone()?, places })
     }
 }
 

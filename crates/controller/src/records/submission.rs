@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
+use tidewater_model::changes::Origin;
 use tidewater_model::{
     Amount, Array, Behaviour, CpuNeed, Digest, Input, Job, JobId, JobSpec, Recovery, Task, TenantId,
 };
@@ -30,10 +31,14 @@ pub struct Terms {
     pub label: Option<String>,
     pub array: Option<Array>,
     pub time_limit: Option<Duration>,
+    /// A task has its array's.
+    pub origin: Option<Arc<Origin>>,
+    /// Its client stays, and sends the files that it turns out to want.
+    pub is_attached: bool,
 }
 
 impl Terms {
-    /// About what an array's tasks will take of the catalog.
+    /// About what these terms and an array's tasks will take of the catalog.
     pub fn task_record_bytes(&self) -> u64 {
         self.record_bytes_with(u64::MAX)
     }
@@ -41,6 +46,7 @@ impl Terms {
     /// The same, if no more than so many of them ever have a record.
     pub fn record_bytes_with(&self, tasks: u64) -> u64 {
         self.array.as_ref().map_or(0, |array| array.size_bytes() + 64 * array.count().min(tasks))
+            + self.origin.as_ref().map_or(0, |it| it.record_bytes())
     }
 }
 
@@ -96,12 +102,19 @@ struct StoredSubmission {
     storage_bytes: Option<u64>,
     #[serde(default)]
     reserved_bytes: u64,
+    #[serde(default)]
+    origin: Option<Arc<Origin>>,
+    #[serde(default)]
+    is_attached: bool,
+    /// Beyond each rank's first.
+    #[serde(default)]
+    extra_cpus: u32,
 }
 
 impl From<Submission> for StoredSubmission {
     fn from(submission: Submission) -> Self {
         let Submission { job, key, tenant_name, submitted_at, nodes, terms, serial } = submission;
-        let Terms { label, array, time_limit } = terms;
+        let Terms { label, array, time_limit, origin, is_attached } = terms;
         let Job {
             id,
             tenant,
@@ -128,6 +141,7 @@ impl From<Submission> for StoredSubmission {
             recovery,
             has_remote_inputs,
             publishes,
+            cpus,
         } = spec;
         Self {
             id,
@@ -160,6 +174,9 @@ impl From<Submission> for StoredSubmission {
             array,
             time_limit,
             serial,
+            origin,
+            is_attached,
+            extra_cpus: cpus - 1,
         }
     }
 }
@@ -180,6 +197,7 @@ impl From<StoredSubmission> for Submission {
             recovery,
             has_remote_inputs: stored.has_remote_inputs,
             publishes: stored.publishes,
+            cpus: stored.extra_cpus + 1,
         };
         let StoredSubmission { id, tenant, seed, cpu, birth_bytes, home_bytes, behaviour, .. } =
             stored;
@@ -209,7 +227,13 @@ impl From<StoredSubmission> for Submission {
             reserved_bytes,
         };
         let StoredSubmission { key, tenant_name, submitted_at, nodes, .. } = stored;
-        let terms = Terms { label, array, time_limit };
+        let terms = Terms {
+            label,
+            array,
+            time_limit,
+            origin: stored.origin,
+            is_attached: stored.is_attached,
+        };
         Self { job, key, tenant_name, submitted_at, nodes, terms, serial }
     }
 }

@@ -6,6 +6,7 @@
 use super::read_backs::Data;
 use super::{Node, State};
 use crate::error::{Error, Result};
+use crate::records::Key;
 use std::collections::BTreeMap;
 use tidewater_model::{JobId, NodeId, ThreadKey};
 use tidewater_protocol::entry::{Entry, Holder};
@@ -22,13 +23,13 @@ pub(super) fn may_be_lost(entry: &Entry) -> bool {
 impl State {
     /// Says which nodes that are down the job's threads cannot be restored without.
     pub(super) fn awaited_nodes(&self, job: JobId) -> Option<String> {
-        self.nodes.values().find(|node| node.member.session.is_none())?;
+        self.members.nodes().find(|node| node.member().session.is_none())?;
         let (mut threads, mut nodes) = (0, BTreeMap::new());
         for (_, entry) in self.directory.entries(job).filter(|(_, it)| self.is_waiting(it)) {
             let holders =
-                entry.restored_from().iter().filter_map(|holder| self.nodes.get(&holder.node));
-            let down = holders.filter(|node| node.member.session.is_none());
-            let down = Vec::from_iter(down.map(|node| &node.member.spec));
+                entry.restored_from().iter().filter_map(|holder| self.members.get(holder.node));
+            let down = holders.filter(|node| node.member().session.is_none());
+            let down = Vec::from_iter(down.map(|node| &node.member().spec));
             threads += u64::from(!down.is_empty());
             nodes.extend(down.into_iter().map(|spec| (&spec.name, &spec.machine)));
         }
@@ -47,22 +48,22 @@ impl State {
     /// Says so if a lost thread's other holder has restarted, and is not believed while this one cannot be read.
     pub(super) fn awaited_disk(&self, job: JobId) -> Option<String> {
         let is_bad = |node: &&Node| {
-            node.report.replicas.is_disk_failing || node.report.replicas.is_disk_hung
+            node.report().replicas.is_disk_failing || node.report().replicas.is_disk_hung
         };
-        self.nodes.values().find(is_bad)?;
+        self.members.nodes().find(is_bad)?;
         let mut lost = self.directory.entries(job).filter(|(_, entry)| may_be_lost(entry));
         let bad = lost.find_map(|(_, entry)| {
             let holders = entry.restored_from().iter();
-            let mut holders = holders.filter_map(|it| Some((it, self.nodes.get(&it.node)?)));
+            let mut holders = holders.filter_map(|it| Some((it, self.members.get(it.node)?)));
             let is_believed = |(holder, node): (&Holder, &Node)| {
-                node.member.session.is_some()
-                    && node.member.spec.boot == holder.boot
+                node.member().session.is_some()
+                    && node.member().spec.boot == holder.boot
                     && !is_bad(&node)
             };
             let bad = holders.clone().map(|(_, node)| node).find(is_bad);
             bad.filter(|_| !holders.any(is_believed))
         })?;
-        let name = &bad.member.spec.name;
+        let name = &bad.member().spec.name;
         Some(format!(
             "a thread waits for the disk of {name}, which fails and may have its newest checkpoint; \
              mend that disk, or stop the node and say `tidewater forget {name}`"
@@ -92,14 +93,14 @@ impl State {
     /// One holder is enough to restore from only if it has not restarted.
     fn is_waiting(&self, entry: &Entry) -> bool {
         let is_unbroken = |holder: &Holder| {
-            let member = self.nodes.get(&holder.node).map(|node| &node.member);
+            let member = self.members.get(holder.node).map(|node| node.member());
             member.is_some_and(|it| it.session.is_some() && it.spec.boot == holder.boot)
         };
         may_be_lost(entry) && !entry.restored_from().iter().any(is_unbroken)
     }
 
     pub fn node_to_forget(&self, name: &str) -> Result<NodeId> {
-        let member = &self.node_named(name)?.member;
+        let member = self.members.named(name)?.member();
         if member.session.is_some() {
             return Err(Error::Refused(format!(
                 "node {name} is up; drain it and stop it, and forget it once `tidewater nodes` \
@@ -145,27 +146,25 @@ impl State {
     }
 
     pub(super) fn remove_node(&mut self, id: NodeId) {
-        let name = &self.name_of(id);
-        tracing::warn!("{name} is forgotten");
-        self.nodes.get_mut(&id).expect("it was just found").member.forgotten = true;
-        self.save_member(id);
-        self.nodes.remove(&id);
-        self.forget_disk(id);
-        self.node_names.remove(name);
+        let change = self.members.forget(id);
+        self.save_member(change);
+        self.writes.delete(Key::Disk(id));
         self.write_off_volumes(id);
-        self.check_capacity();
     }
 
     /// Whether a sound copy on the node would count.
     fn could_keep_copies(&self, node: NodeId) -> bool {
-        self.roster.live(node).is_some_and(|it| self.roster.counts(&as_holder(it)))
+        self.members
+            .roster()
+            .live(node)
+            .is_some_and(|it| self.members.roster().counts(&as_holder(it)))
     }
 
     /// The jobs with a thread whose other copies do not count, each with any holder that may yet have
     /// one. A thread that still runs counts too, since any reboot would lose it.
     fn jobs_that_need(&self, node: NodeId) -> BTreeMap<JobId, Option<NodeId>> {
         let has_its_disk = |holder: &&Holder| {
-            self.nodes.get(&holder.node).is_some_and(|it| it.member.spec.disk == holder.disk)
+            self.members.get(holder.node).is_some_and(|it| it.member().spec.disk == holder.disk)
         };
         let need = |entry: &Entry| {
             let holders = entry.restored_from().iter().filter(has_its_disk);
@@ -173,7 +172,7 @@ impl State {
             let mut others = holders.filter(|it| it.node != node);
             let is_last = others
                 .clone()
-                .all(|it| !self.could_keep_copies(it.node) || self.may_have_old_disk(it));
+                .all(|it| !self.could_keep_copies(it.node) || self.members.may_have_old_disk(it));
             is_last.then(|| others.next().map(|it| it.node))
         };
         let of_job = |&job| Some((job, self.directory.entries(job).find_map(|(_, it)| need(it))?));

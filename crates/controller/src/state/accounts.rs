@@ -5,7 +5,6 @@
 
 use super::usage::Timeline;
 use super::{Scope, State};
-use crate::clock;
 use crate::records::{Key, Usage};
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
@@ -95,7 +94,7 @@ impl State {
         if self.now < self.accounts.next_metering {
             return;
         }
-        let (began, loads, uptime) = (clock::now(), self.loads(|_| true), self.uptime);
+        let (began, loads, uptime) = (self.clock.now(), self.loads(|_| true), self.uptime);
         let (seen, held_up) = (self.jobs_seen_running(), self.held_up_jobs(&loads));
         let (mut to_save, mut overdue, mut sizes) = (Vec::new(), Vec::new(), Vec::new());
         for (id, tally) in self.directory.jobs() {
@@ -140,14 +139,16 @@ impl State {
                 Some(format!("it passed its time limit of {}; raise --time", Elapsed(limit)));
             self.directory.stop_job(id, Outcome::Failed(Exit { status: STATUS_TIMED_OUT, reason }));
         }
-        let pause = ((clock::now() - began) * TIME_DIVISOR).clamp(METER_EVERY, 10 * METER_EVERY);
+        let pause =
+            ((self.clock.now() - began) * TIME_DIVISOR).clamp(METER_EVERY, 10 * METER_EVERY);
         self.accounts.next_metering = self.now + pause;
     }
 
     /// A thread whose node has fallen silent, or that is being restored, may not be running at all.
     fn jobs_seen_running(&self) -> BTreeSet<JobId> {
-        let heard = self.nodes.values().filter(|node| self.now < node.heard_at + node.lease / 3);
-        let loads = heard.flat_map(|node| &node.report.jobs);
+        let heard =
+            self.members.nodes().filter(|node| self.now < node.heard_at() + node.lease() / 3);
+        let loads = heard.flat_map(|node| &node.report().jobs);
         loads.filter(|load| load.threads > load.restoring_threads).map(|load| load.job).collect()
     }
 
@@ -165,6 +166,7 @@ impl State {
         let now = self.agreed_unix_s() as u64;
         let job = self.jobs.get_mut(&id).expect("the job is on record");
         job.unsaved.saved_at = Some(self.uptime);
+        job.account.times = self.thread_times.total(self.now, id).unwrap_or(job.account.times);
         self.writes.put(Key::Account(id), &job.account);
         let tenant = job.submission.job.tenant;
         let timeline = self.accounts.usage.entry(tenant).or_default();
@@ -177,6 +179,7 @@ impl State {
     }
 
     pub(super) fn forget_usage(&mut self, tenant: TenantId) {
+        self.thread_times.forget_tenant(tenant);
         let timeline = self.accounts.usage.remove(&tenant).unwrap_or_default();
         timeline.times().for_each(|at| self.writes.delete(Key::Usage(tenant, at)));
     }

@@ -5,7 +5,6 @@
 //! again after its job has been forgotten makes a job that nobody takes for the old one.
 
 use super::{JobState, Node, State};
-use crate::clock;
 use crate::error::{Error, Result};
 use crate::records::{Key, Submission, Terms};
 use std::collections::BTreeSet;
@@ -59,6 +58,7 @@ impl State {
             return Ok(id);
         }
         let submission = self.submission_for(admission)?;
+        self.check_width(&submission.job)?;
         let (id, need) = (submission.job.id, submission.need());
         let never = self.why_it_never_fits(&submission);
         let is_queued = if queues {
@@ -149,15 +149,13 @@ impl State {
             task: None,
             reserved_bytes: birth_bytes - bare_bytes,
             machine_bytes: Some(self.machine_bytes(spec, quota, birth_bytes).max(birth_bytes)),
-            storage_bytes: self
-                .storage_limit(tenant)
-                .map(|it| it.saturating_sub(self.storage_bytes(tenant))),
+            storage_bytes: self.storage_for_job(tenant),
         };
         Ok(Submission {
             job,
             key: admission.key.clone(),
             tenant_name: self.tenant_name(tenant),
-            submitted_at: clock::unix_s(),
+            submitted_at: self.clock.unix_s(),
             nodes: self.ledger.nodes(),
             terms: admission.terms.clone(),
             serial: 0,
@@ -168,12 +166,13 @@ impl State {
     /// better how many will reach it.
     fn machine_bytes(&self, spec: &JobSpec, quota: Amount, birth_bytes: u64) -> u64 {
         let mut capacity = self.ledger.capacity();
-        let expected = self.nodes.values().filter(|it| it.is_usable() || it.is_absent(self.now));
-        let places: u64 = expected.map(|it| it.member.spec.memory_bytes / birth_bytes.max(1)).sum();
+        let expected = self.members.nodes().filter(|it| it.is_usable() || it.is_absent(self.now));
+        let places: u64 =
+            expected.map(|it| it.member().spec.memory_bytes / birth_bytes.max(1)).sum();
         if places < spec.ranks {
             // It will start only when nodes are back.
             (capacity.absent_bytes, capacity.nodes) =
-                (capacity.away_bytes, self.nodes.len() as u64);
+                (capacity.away_bytes, self.members.nodes().len() as u64);
             capacity.largest_node_bytes =
                 capacity.largest_node_bytes.max(capacity.largest_away_bytes);
         }
@@ -184,8 +183,21 @@ impl State {
         (bytes - bytes / NODE_OVERHEAD_DIVISOR).min(quota.bytes / ranks).min(cap)
     }
 
+    /// Nodes that are away count. Once it is admitted, a rank makes do with a smaller node if it must.
+    fn check_width(&self, job: &Job) -> Result<()> {
+        let members = self.members.nodes().map(Node::member);
+        let fit = members.filter(|it| !it.forgotten && it.spec.cpu.meets(job.cpu));
+        let (most, cpus) = (fit.map(|it| it.spec.cpus.ceil()).fold(1.0, f64::max), job.spec.cpus);
+        if f64::from(cpus) <= most {
+            return Ok(());
+        }
+        Err(Error::Refused(format!(
+            "the job asks for {cpus} CPUs on one node, and the largest has {most}; lower --cpus, or add a larger node"
+        )))
+    }
+
     pub(super) fn node_sizes(&self, counts: impl Fn(&Node) -> bool) -> Sizes {
-        self.nodes.values().filter(|node| counts(node)).map(|node| &node.member.spec).collect()
+        self.members.nodes().filter(|node| counts(node)).map(|node| &node.member().spec).collect()
     }
 
     /// Why the job could not start even if it were alone, and every node were back.
@@ -232,7 +244,7 @@ impl State {
     }
 
     pub fn has_mixed_cpus(&self) -> bool {
-        let mut kinds = self.nodes.values().map(|node| node.member.spec.cpu.kind);
+        let mut kinds = self.members.nodes().map(|node| node.member().spec.cpu.kind);
         kinds.next().is_some_and(|first| kinds.any(|kind| kind != first))
     }
 
@@ -241,9 +253,9 @@ impl State {
     fn cpu_need(&self, one_kind: bool) -> Result<CpuNeed> {
         let nodes = |with_drained: bool| {
             let counts = move |it: &&Node| {
-                it.is_usable() || it.is_absent(self.now) || with_drained && it.member.draining
+                it.is_usable() || it.is_absent(self.now) || with_drained && it.member().draining
             };
-            self.nodes.values().filter(counts).map(|node| &node.member.spec)
+            self.members.nodes().filter(counts).map(|node| &node.member().spec)
         };
         let choosers = nodes(nodes(false).next().is_none());
         let needs = choosers.flat_map(|n| [CpuNeed::Kind(n.cpu.kind), CpuNeed::Level(n.cpu.level)]);

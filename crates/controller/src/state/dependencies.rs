@@ -43,6 +43,9 @@ impl State {
             && self.loss_of(ended.into()).is_none()
         {
             self.change_history(to, |history| history.after.retain(|&it| it != ended));
+            if self.jobs[&to].history.after.is_empty() {
+                self.fix_inputs(to);
+            }
             self.review_readiness(to);
         } else {
             let why = format!("it never started, since job {ended} did not succeed");

@@ -4,7 +4,6 @@
 //! leader starts afresh.
 
 use super::{Scope, State};
-use crate::clock;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewater_model::api::{Moving, NodeGlance, Overview, Presence, ShareNow, ShareSample};
@@ -54,20 +53,21 @@ impl State {
         };
         gauges.next_sample = self.now + SAMPLE_EVERY;
         let mut sample = BTreeMap::<_, ShareNow>::new();
-        for (id, node) in &self.nodes {
-            let (session, reported_at) = (node.member.session, node.reported_at);
+        for node in self.members.nodes() {
+            let id = &node.id();
+            let (session, reported_at) = (node.member().session, node.reported_at());
             let last =
                 gauges.nodes.remove(id).filter(|last| last.session == session).unwrap_or_default();
-            let Some(live) = session.filter(|_| node.reports > 0) else { continue };
+            let Some(live) = session.filter(|_| node.reports() > 0) else { continue };
             let counted = gauges.inherited.remove(&live).flatten().unwrap_or(last.counters);
-            let cpu = node.report.cpu.used.iter().map(|&(tenant, time)| {
+            let cpu = node.report().cpu.used.iter().map(|&(tenant, time)| {
                 let spent =
                     time.saturating_sub(last.cpu.get(&tenant).map_or(Duration::ZERO, |it| it.0));
                 let cpus = spent.as_secs_f64() / (reported_at - last.reported_at).max(0.1);
                 sample.entry(tenant).or_default().used_cpus += cpus;
                 (tenant, (time, (cpus * 1e3).round() / 1e3))
             });
-            let counters = node.report.counters;
+            let counters = node.report().counters;
             gauges
                 .nodes
                 .insert(*id, Reading { session, reported_at, counters, cpu: cpu.collect() });
@@ -80,7 +80,7 @@ impl State {
         if gauges.samples.len() == SAMPLES_KEPT {
             gauges.samples.pop_front();
         }
-        gauges.samples.push_back((clock::unix_s(), sample));
+        gauges.samples.push_back((self.clock.unix_s(), sample));
     }
 
     /// All nodes' counters, which unlike theirs do not start again with each session.
@@ -91,7 +91,7 @@ impl State {
     /// For each tenant with threads, the longest that any has gone without a checkpoint.
     pub fn checkpoint_ages(&self, scope: Scope) -> BTreeMap<String, Duration> {
         let mut ages = BTreeMap::<_, Duration>::new();
-        let loads = self.nodes.values().flat_map(|node| &node.report.jobs);
+        let loads = self.members.nodes().flat_map(|node| &node.report().jobs);
         for load in loads.filter(|load| load.threads > 0 && self.can_see(scope, load.job)) {
             let age = ages.entry(&self.jobs[&load.job].submission.tenant_name).or_default();
             *age = load.unsaved_for.max(*age);
@@ -109,9 +109,15 @@ impl State {
         let decisions = self.decisions.iter().rev().filter(|it| self.can_see(scope, it.job));
         let mut decisions = Vec::from_iter(decisions.take(DECISIONS_SHOWN).cloned());
         decisions.reverse();
+        let newest = self.gauges.samples.back();
+        let recent = self.tenants.keys().filter(|&&tenant| scope.covers(tenant)).map(|&tenant| {
+            (self.tenant_name(tenant), self.thread_times.of_tenant(self.now, tenant).recent_threads)
+        });
         Overview {
-            now_at: clock::unix_s(),
+            now_at: self.clock.unix_s(),
             nodes: self.glances(scope),
+            used_cpus: newest.into_iter().flat_map(|it| it.1.values()).map(|it| it.used_cpus).sum(),
+            recent_threads: recent.filter(|(_, threads)| !threads.is_empty()).collect(),
             jobs: self.recent_jobs(scope, ENDED_JOBS_SHOWN),
             shares: shares.collect(),
             decisions,
@@ -120,9 +126,10 @@ impl State {
     }
 
     fn glances(&self, scope: Scope) -> Vec<NodeGlance> {
-        let glances = self.nodes.iter().map(|(id, node)| {
+        let glances = self.members.nodes().map(|node| {
+            let id = &node.id();
             let mut tenants = BTreeMap::<_, Presence>::new();
-            let loads = node.report.jobs.iter().filter(|load| load.threads > 0);
+            let loads = node.report().jobs.iter().filter(|load| load.threads > 0);
             for load in loads.filter(|load| self.can_see(scope, load.job)) {
                 let submission = &self.jobs[&load.job].submission;
                 let cpu =
@@ -132,13 +139,13 @@ impl State {
                 presence.memory_bytes += load.memory_bytes;
                 presence.used_cpus = cpu.map_or(0.0, |(_, cpus)| *cpus);
             }
-            let (spec, (state, threads)) = (&node.member.spec, self.standing(node));
+            let (spec, (state, threads)) = (&node.member().spec, self.standing(node));
             NodeGlance {
                 name: spec.name.clone(),
                 state,
                 cpus: spec.cpus,
                 threads,
-                memory_bytes: node.report.memory.used_bytes,
+                memory_bytes: node.report().memory.used_bytes,
                 memory_capacity_bytes: spec.memory_bytes,
                 tenants,
             }
@@ -150,8 +157,8 @@ impl State {
 
     fn moving(&self, scope: Scope) -> Vec<Moving> {
         let Some(planner) = self.planner.get() else { return Vec::new() };
-        let from = |&node: &NodeId| planner.orders(node).into_iter().map(move |it| (node, it));
-        let orders = self.nodes.keys().flat_map(from);
+        let from = |node: NodeId| planner.orders(node).into_iter().map(move |it| (node, it));
+        let orders = self.members.nodes().map(|node| node.id()).flat_map(from);
         let moving =
             orders.filter(|(_, order)| self.can_see(scope, order.job)).map(|(from, order)| {
                 Moving {

@@ -1,6 +1,7 @@
 //! Judges what could be lost with one more machine, and what is lost already.
 
 use super::{Node, State};
+use crate::membership::RollCall;
 use crate::store::{Item, Standing, Survey};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::api::PartHealth;
@@ -16,41 +17,34 @@ const MOST_NAMED: usize = 10;
 pub(super) const OUTPUT_LOST: &str =
     "its output is lost, because every controller that had a copy has lost its disk; run it again";
 
-/// The nodes that have yet to answer, and how many reports each had made when they were asked.
-pub type RollCall = BTreeMap<NodeId, u64>;
-
 impl State {
     /// Of one node, or of all. One that has no session is not asked.
     pub fn begin_roll_call(&self, only: Option<NodeId>) -> RollCall {
-        let asked = self.sessions.values().filter(|id| only.is_none_or(|only| only == **id));
-        asked.map(|id| (*id, self.nodes[id].reports)).collect()
+        self.members.begin_roll_call(only)
     }
 
-    /// Strikes off the nodes that have answered, and pokes the rest. It takes two reports, because
-    /// the first may have been on its way already.
+    /// Strikes off the nodes that have answered, and pokes the rest.
     pub fn continue_roll_call(&mut self, roll_call: &mut RollCall) {
-        roll_call
-            .retain(|id, before| self.nodes.get(id).is_some_and(|it| it.reports < *before + 2));
+        self.members.strike_off_answered(roll_call);
         self.poke_to_heartbeat.extend(roll_call.keys());
     }
 
     /// The node, unless its last report is sure to show any move from it that is under way.
     pub fn node_to_ask_about_moves(&self, name: &str) -> Option<NodeId> {
-        let node = self.node_named(name).ok()?;
-        (node.reports < node.reports_before_move + 2).then_some(node.member.id)
+        let node = self.members.named(name).ok()?;
+        node.may_have_unreported_moves().then_some(node.id())
     }
 
     /// Whether the cluster is one machine, and is meant to be.
     pub fn is_single_machine(&self) -> bool {
-        let machines = BTreeSet::from_iter(self.nodes.values().map(|it| &it.member.spec.machine));
-        machines.len() == 1 && self.nodes.values().any(|it| it.report.replicas.accepts_one_copy)
+        self.members.is_single_machine()
     }
 
     pub fn thread_health(&self, silent: &BTreeSet<NodeId>) -> PartHealth {
         // A thread with no holders has confirmed nothing, and can be born again.
         let is_at_risk = |key, entry: &Entry| {
             let holders = entry.restored_from();
-            let too_few = !self.roster.any_may_go(holders)
+            let too_few = !self.members.roster().any_may_go(holders)
                 || holders.iter().any(|it| silent.contains(&it.node));
             let awaits_room = entry.owner.is_none() || self.directory.unhoused_bytes(key).is_some();
             !holders.is_empty() && (too_few || (entry.restoring && !awaits_room))
@@ -63,29 +57,30 @@ impl State {
             }
         }
         // Only a thread's owner knows that a copy has rotted.
-        let reported = self.nodes.values().map(|node| node.report.replicas.exposed_threads).sum();
+        let reported =
+            self.members.nodes().map(|node| node.report().replicas.exposed_threads).sum();
         part.at_risk = part.at_risk.max(reported);
         if !silent.is_empty() {
             let names = name_some(silent.iter().map(|&id| self.name_of(id)));
             part.risks.push(format!("these nodes hold a lease, and do not answer: {names}"));
         }
-        part.risks.extend(self.unreached_nodes().into_values().take(MOST_NAMED));
-        let has_copies = |node: &Node| self.holdings(node.member.id).next().is_some();
-        let hung = self.nodes.values().filter(|node| node.report.replicas.is_disk_hung);
+        part.risks.extend(self.members.unreached_nodes().into_values().take(MOST_NAMED));
+        let has_copies = |node: &Node| self.holdings(node.id()).next().is_some();
+        let hung = self.members.nodes().filter(|node| node.report().replicas.is_disk_hung);
         part.risks.extend(
             hung.take(MOST_NAMED)
-                .map(|node| format!("the disk of {} does not answer", node.member.spec.name)),
+                .map(|node| format!("the disk of {} does not answer", node.member().spec.name)),
         );
         let failing = self
-            .nodes
-            .values()
-            .filter(|node| node.report.replicas.is_disk_failing && has_copies(node));
+            .members
+            .nodes()
+            .filter(|node| node.report().replicas.is_disk_failing && has_copies(node));
         part.risks.extend(failing.take(MOST_NAMED).map(|node| {
-            format!("the disk of {} gives errors, and holds copies", node.member.spec.name)
+            format!("the disk of {} gives errors, and holds copies", node.member().spec.name)
         }));
         let is_sending =
-            |node: &&Node| node.member.draining && node.report.transfers.outgoing_lanes > 0;
-        let sending = self.nodes.values().filter(is_sending).map(|node| &node.member.spec.name);
+            |node: &&Node| node.member().draining && node.report().transfers.outgoing_lanes > 0;
+        let sending = self.members.nodes().filter(is_sending).map(|node| &node.member().spec.name);
         let sending = Vec::from_iter(sending);
         if !sending.is_empty() {
             let names = name_some(sending.into_iter());
@@ -98,17 +93,17 @@ impl State {
                 part.at_risk
             ));
             part.risks.extend(self.uncounted_nodes());
-            let lossy = self.nodes.values().filter(|it| it.report.replicas.keeps_losing_copies);
+            let lossy = self.members.nodes().filter(|it| it.report().replicas.keeps_losing_copies);
             part.risks.extend(lossy.take(MOST_NAMED).map(|node| {
-                format!("the disk of {} keeps losing checkpoints", node.member.spec.name)
+                format!("the disk of {} keeps losing checkpoints", node.member().spec.name)
             }));
         }
         part
     }
 
     fn uncounted_nodes(&self) -> Option<String> {
-        let uncounted = self.roster.all_live().filter(|it| {
-            !self.roster.counts(&as_holder(it)) && self.holdings(it.id).next().is_some()
+        let uncounted = self.members.roster().all_live().filter(|it| {
+            !self.members.roster().counts(&as_holder(it)) && self.holdings(it.id).next().is_some()
         });
         let names = name_some(Vec::from_iter(uncounted.map(|it| &it.spec.name)).into_iter());
         let why = "copies do not count on these nodes, which are drained or have bad disks";
@@ -117,23 +112,32 @@ impl State {
 
     /// Why the loss of a whole rack would lose threads or leave them nowhere to run. `None` if none is declared.
     pub fn rack_risks(&self) -> Option<Vec<String>> {
-        let Some(declared) = self.roster.all_live().find(|it| !it.spec.rack.is_empty()) else {
-            self.nodes.values().find(|node| !node.member.spec.rack.is_empty())?;
+        let Some(declared) = self.members.roster().all_live().find(|it| !it.spec.rack.is_empty())
+        else {
+            self.members.nodes().find(|node| !node.member().spec.rack.is_empty())?;
             return Some(vec!["every node that declares a rack is down".into()]);
         };
-        if self.roster.all_live().all(|member| member.spec.shares_rack_with(&declared.spec)) {
+        if self
+            .members
+            .roster()
+            .all_live()
+            .all(|member| member.spec.shares_rack_with(&declared.spec))
+        {
             return Some(vec![format!("all nodes that are up are in {}", declared.spec.rack)]);
         }
         let mut racks = BTreeMap::<_, u64>::new();
         let entries = self.jobs.keys().flat_map(|&job| self.directory.entries(job));
-        for rack in entries.filter_map(|(_, entry)| self.roster.only_rack(entry.restored_from())) {
+        for rack in
+            entries.filter_map(|(_, entry)| self.members.roster().only_rack(entry.restored_from()))
+        {
             *racks.entry(rack).or_default() += 1;
         }
         let describe =
             |(rack, threads)| format!("{threads} threads have all their copies in {rack}");
         let volumes = self.volumes.range(..).filter(|it| !it.chunks.is_empty());
-        let of_files =
-            BTreeSet::from_iter(volumes.filter_map(|it| self.roster.only_rack(&it.replicas)));
+        let of_files = BTreeSet::from_iter(
+            volumes.filter_map(|it| self.members.roster().only_rack(&it.replicas)),
+        );
         let of_files =
             of_files.into_iter().map(|rack| format!("some files have all their copies in {rack}"));
         Some(racks.into_iter().map(describe).chain(of_files).take(MOST_NAMED).collect())
@@ -164,22 +168,20 @@ impl State {
         (output, count(blobs, "controller", "these uploads"))
     }
 
-    /// Fails the running jobs and tasks whose output is lost. The list of losses is not saved, so an ended
-    /// job is whole again if a disk turns up.
+    /// Fails the running jobs and tasks whose output is lost.
     pub fn note_losses(&mut self, survey: &Survey) {
-        // A controller that is away brings back nothing that was lost.
-        self.lost.retain(|&item, _| survey.is_missing(item));
-        let known = self.lost.len();
-        self.lost.extend(survey.lost());
-        if self.lost.len() > known {
-            tracing::error!("{} stored files are lost; see `tidewater health`", self.lost.len());
-        }
+        self.storage.note_losses(|item| survey.is_missing(item), survey.lost());
         let running = self.jobs.iter().filter(|(_, job)| job.history.end.is_none());
-        let broken = running.filter(|(_, job)| self.has_lost_output(job, 0..u64::MAX));
+        let broken = running
+            .filter(|(_, job)| self.storage.has_lost_output(&job.history.output, 0..u64::MAX));
         let victims = broken.flat_map(|(&id, job)| {
             let Some(tasks) = &job.tasks else { return vec![id] };
-            let is_hit =
-                |task| self.has_lost_output(job, self.output_span(JobRef { job: id, task }).0);
+            let is_hit = |task| {
+                self.storage.has_lost_output(
+                    &job.history.output,
+                    self.output_span(JobRef { job: id, task }).0,
+                )
+            };
             tasks
                 .running
                 .iter()
@@ -192,21 +194,12 @@ impl State {
         }
     }
 
-    /// Whether any of this part of its output is lost.
-    fn has_lost_output(&self, job: &super::JobState, part: std::ops::Range<u64>) -> bool {
-        let mut end = 0;
-        job.history.output.iter().any(|&segment| {
-            let start = end;
-            end += segment.len;
-            let left_bytes = self.lost.get(&Item::Output(segment));
-            left_bytes.is_some_and(|left| part.start.max(start + left) < part.end.min(end))
-        })
-    }
-
     /// What an ended job or task shows as, whatever its end was, if some of its results are lost.
     pub(super) fn loss_of(&self, target: JobRef) -> Option<Outcome> {
         let job = self.jobs.get(&target.job)?;
-        if !self.lost.is_empty() && self.has_lost_output(job, self.output_span(target).0) {
+        if self.storage.has_losses()
+            && self.storage.has_lost_output(&job.history.output, self.output_span(target).0)
+        {
             return Some(Outcome::Broken(OUTPUT_LOST.into()));
         }
         let why = tidewater_protocol::chunks::LOST;
@@ -215,10 +208,15 @@ impl State {
 
     /// The job goes on wherever nodes have the file, and is mended by any upload of it.
     pub(super) fn lost_upload(&self, job: &super::JobState) -> Option<String> {
+        if !self.storage.has_losses() {
+            return None;
+        }
         let spec = &job.submission.job.spec;
-        let inputs = spec.inputs.iter().map(|input| (&input.name, input.digest));
-        let mut files = inputs.chain([(&spec.name, spec.program)]);
-        let (name, _) = files.find(|(_, digest)| self.lost.contains_key(&Item::Blob(*digest)))?;
+        let inputs = spec.inputs.iter().map(|input| (&*input.name, input.digest));
+        let late = self.late_files.of(job.submission.job.reference().job);
+        let late = late.map(|file| (file.want.path(), file.digest));
+        let mut files = inputs.chain([(&*spec.name, spec.program)]).chain(late);
+        let (name, _) = files.find(|(_, digest)| self.storage.has_lost_upload(*digest))?;
         Some(format!(
             "the controllers have lost {name}, so its threads cannot go to other nodes; start any \
              job with that file to upload it again"

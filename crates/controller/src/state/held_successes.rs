@@ -54,7 +54,10 @@ impl State {
     pub(super) fn hold_success(&mut self, job: JobId) {
         self.await_hosts(job);
         self.held_successes.review(job);
-        self.begin_publication(job);
+        match self.has_unchecked_reads(job) {
+            true => self.begin_file_work(job, super::FileWork::CheckReads),
+            false => self.begin_publication(job),
+        }
         self.change_history(job, |history| history.stopping = Some(Outcome::Succeeded));
     }
 
@@ -70,7 +73,8 @@ impl State {
 
     /// The node has synced or reported, or its session has ended.
     pub(super) fn review_successes_held_for(&mut self, node: NodeId) {
-        let let_go = self.held_successes.waiting_for(node).filter(|&job| !self.may_host(node, job));
+        let let_go =
+            self.held_successes.waiting_for(node).filter(|&job| !self.members[node].may_host(job));
         for job in Vec::from_iter(let_go) {
             let held = &mut self.held_successes;
             held.by_node.remove(&(node, job));
@@ -82,7 +86,10 @@ impl State {
     pub(super) fn release_successes(&mut self) {
         while let Some(job) = self.held_successes.due.pop_first() {
             // Another node may have listed the job since it was held.
-            if !self.has_unpublished_files(job) && !self.await_hosts(job) {
+            if !self.has_unchecked_reads(job)
+                && !self.has_unpublished_files(job)
+                && !self.await_hosts(job)
+            {
                 self.step_ending(job, &Event::Released);
             }
         }
@@ -99,15 +106,6 @@ impl State {
     }
 
     fn possible_hosts(&self, job: JobId) -> impl Iterator<Item = NodeId> {
-        self.sessions.values().copied().filter(move |&node| self.may_host(node, job))
-    }
-
-    fn may_host(&self, node: NodeId, job: JobId) -> bool {
-        let node = &self.nodes[&node];
-        node.seat().is_some()
-            && node
-                .hosted
-                .as_ref()
-                .map_or(!node.report.control.awaits_time, |jobs| jobs.contains(&job))
+        self.members.live().filter(move |&node| self.members[node].may_host(job))
     }
 }

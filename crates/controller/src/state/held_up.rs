@@ -13,10 +13,11 @@ const MOST_NAMED: usize = 3;
 
 impl State {
     pub(super) fn held_up_jobs(&self, loads: &Loads) -> BTreeSet<JobId> {
-        let (cut_off, mut jobs) = (self.unreached_nodes(), BTreeSet::new());
-        for (id, node) in &self.nodes {
-            let is_away = self.now >= node.heard_at + node.lease / 3 || cut_off.contains_key(id);
-            let held_up = node.report.jobs.iter().filter(|it| {
+        let (cut_off, mut jobs) = (self.members.unreached_nodes(), BTreeSet::new());
+        for node in self.members.nodes() {
+            let is_away =
+                self.now >= node.heard_at() + node.lease() / 3 || cut_off.contains_key(&node.id());
+            let held_up = node.report().jobs.iter().filter(|it| {
                 is_away && (it.threads > 0 || !it.remains.is_empty())
                     || it.is_loading
                     || it.file_waits > 0
@@ -33,6 +34,7 @@ impl State {
                 || self.ledger.awaited(id, self.now).is_some()
                 || !self.ledger.have_all_reported()
                 || self.store_trouble(id).is_some()
+                || self.late_files.explain_wait(owner, self.now).is_some()
                 || self.jobs[&owner].output_trouble.is_some()
         });
         jobs.extend(held_up.map(|(id, _)| id));
@@ -41,8 +43,8 @@ impl State {
 
     pub(super) fn awaited_files(&self, threads: u64) -> Option<String> {
         (threads > 0).then(|| {
-            let down = self.nodes.values().filter(|node| node.member.session.is_none());
-            let names = Vec::from_iter(down.map(|node| node.member.spec.name.as_str()));
+            let down = self.members.nodes().filter(|node| node.member().session.is_none());
+            let names = Vec::from_iter(down.map(|node| node.member().spec.name.as_str()));
             let aside = match names.len() {
                 0 => String::new(),
                 1..=MOST_NAMED => format!(" (down: {})", names.join(", ")),

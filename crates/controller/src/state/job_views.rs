@@ -26,6 +26,10 @@ pub(super) struct Load {
 }
 
 impl State {
+    pub fn origin(&self, job: JobId) -> Option<tidewater_model::changes::Origin> {
+        self.jobs.get(&job)?.submission.terms.origin.as_deref().cloned()
+    }
+
     pub fn job(&self, target: impl Into<JobRef>) -> JobInfo {
         let target = target.into();
         let (job, runners) = (&self.jobs[&target.job], BTreeSet::from_iter(self.runners(target)));
@@ -62,7 +66,7 @@ impl State {
 
     pub(super) fn loads(&self, is_wanted: impl Fn(JobId) -> bool) -> Loads {
         let mut loads = Loads::new();
-        let reported = self.nodes.values().flat_map(|node| &node.report.jobs);
+        let reported = self.members.nodes().flat_map(|node| &node.report().jobs);
         for part in reported.filter(|part| is_wanted(part.job)) {
             let load = loads.entry(part.job).or_default();
             load.nodes += u64::from(part.threads > 0);
@@ -73,7 +77,7 @@ impl State {
             load.is_refused_mail_room |= part.is_refused_mail_room;
             load.memory_bytes = load.memory_bytes.saturating_add(part.memory_bytes);
         }
-        let shortages = self.nodes.values().flat_map(|node| &node.report.memory.shortages);
+        let shortages = self.members.nodes().flat_map(|node| &node.report().memory.shortages);
         for it in shortages.filter(|it| is_wanted(it.job)) {
             let load = loads.entry(it.job).or_default();
             let size_bytes = it.bytes.saturating_add(it.thread.map_or(0, |(_, bytes)| bytes));
@@ -126,7 +130,8 @@ impl State {
             program: spec.name.clone(),
             args: shown_args(&spec.args),
             state,
-            ranks: submission.job.spec.ranks,
+            ranks: spec.ranks,
+            cpus: spec.cpus,
             recovery: match self.directory.entries(id).next().and_then(|(_, it)| it.committed()) {
                 Some(_) => tidewater_model::Recovery::Job,
                 None => submission.job.spec.recovery.unwrap_or_default(),
@@ -143,9 +148,11 @@ impl State {
                 false => self
                     .explain_wait(id, tally.and_then(|tally| self.cause_of_wait(job, tally, load))),
             },
+            awaits_listing: self.awaits_listing(id),
             exit_status,
             reason,
             undelivered_threads: history.undelivered.files,
+            notices: history.publishing_notices.values().cloned().collect(),
             cut_short_threads: history.undelivered.output,
             submitted_at: submission.submitted_at,
             started_at: history
@@ -158,6 +165,8 @@ impl State {
             cpu_seconds: meter.cpu.as_secs_f64(),
             peak_memory_bytes: meter.peak_bytes,
             address_bytes: self.directory.address_bytes(id),
+            thread_time: (self.thread_times.of_job(self.now, id))
+                .unwrap_or_else(|| api::ThreadTime::of_ended(job.account.times)),
         }
     }
 
@@ -181,6 +190,7 @@ impl State {
                 )
             })
             .or_else(|| self.awaited_files(load.file_waits))
+            .or_else(|| self.late_files.explain_wait(job.submission.job.reference().job, self.now))
             .or_else(|| self.why_suspended(id, tally))
             .or_else(|| self.awaited_memory(id, load.is_cramped))
             .or_else(|| load.is_refused_mail_room.then(|| NO_MAIL_ROOM.into()))
@@ -192,7 +202,7 @@ impl State {
         if unplaced == 0 {
             return None;
         }
-        let mut reported = self.nodes.values().flat_map(|node| &node.report.unfit_for);
+        let mut reported = self.members.nodes().flat_map(|node| &node.report().unfit_for);
         let (_, why) = reported.find(|(id, _)| *id == job)?;
         Some(format!("{unplaced} threads have no node, and {why}"))
     }

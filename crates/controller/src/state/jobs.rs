@@ -4,7 +4,6 @@ use super::accounts::Unsaved;
 use super::arrays::Tasks;
 use super::job_views::shown_args;
 use super::{Scope, State};
-use crate::clock;
 use crate::error::{Error, Result};
 use crate::records::{Account, History, Key, Submission};
 use std::collections::BTreeMap;
@@ -151,14 +150,18 @@ impl State {
     pub(super) fn count_job(&mut self, id: JobId, tally: Tally) {
         let JobState { submission: Submission { job, nodes, .. }, history, account, .. } =
             &self.jobs[&id];
+        self.thread_times.set_cpus(self.now, (id, job.tenant), job.spec.cpus.into());
+        self.thread_times.count(self.now, (id, job.tenant), tally, self.jobs[&id].lacks_room);
         let entries = self.counted_entries(id, tally);
+        let exited = Vec::from_iter(self.directory.revivable_ranks(id));
+        self.planner.tell(move |planner| planner.set_exited_ranks(id, exited));
         self.ledger.set_job(id, job.tenant, entries, tally.restoring - tally.resuming);
         // A job from the queue waits for quota throughout, and any other for what it had before a loss.
         let had_bytes = tally.recoveries.min(1) * account.meter.peak_bytes;
         self.ledger.set_patience(id, history.start.map_or(had_bytes, |_| u64::MAX));
         self.ledger.set_may_give_way(id, self.may_give_way(id));
         self.ledger.set_admitted_with(id, *nodes);
-        self.ledger.set_remains(id, tally.exited * job.bare_bytes());
+        self.ledger.set_remains(id, tally.exited * job.exited_bytes());
         let has_new_loss = history.recoveries != tally.recoveries;
         if let Some(task) = job.task {
             self.note_task_size(task.array, entries.born);
@@ -182,6 +185,8 @@ impl State {
         }
         entries.on_disk_bytes +=
             u64::from(job.lacks_room) * tally.unplaced * job.submission.job.birth_bytes;
+        let freed_bytes = job.submission.job.birth_bytes - job.submission.job.exited_bytes();
+        entries.on_disk_bytes += self.directory.revivable_ranks(id).count() as u64 * freed_bytes;
         entries
     }
 
@@ -219,6 +224,9 @@ impl State {
     /// The job has no threads left.
     pub(super) fn free_job(&mut self, id: JobId) {
         self.stopping.remove(id);
+        if let Some(times) = self.thread_times.end_job(self.now, id) {
+            self.job_mut(id).account.times = times;
+        }
         self.ledger.remove_job(id);
         self.note_room(self.jobs[&id].submission.job.tenant);
         self.planner.tell(move |planner| planner.remove_job(id));
@@ -228,6 +236,9 @@ impl State {
     pub(super) fn record_end(&mut self, id: JobId, outcome: Outcome) {
         self.held_successes.remove(id);
         self.forget_stores(id);
+        self.forget_file_work(id);
+        self.note_uploads_used(id);
+        self.late_files.forget(id, &mut self.writes);
         self.jobs[&id].ring();
         if self.jobs[&id].submission.job.task.is_some() {
             self.ended_tasks.push(id);
@@ -239,9 +250,9 @@ impl State {
         if !self.jobs[&id].history.is_queued {
             self.close_account(id);
         }
-        let uptime = self.uptime;
+        let (uptime, unix_s) = (self.uptime, self.clock.unix_s());
         self.change_history(id, |history| {
-            (history.end, history.ended_at_uptime) = (Some((outcome, clock::unix_s())), uptime);
+            (history.end, history.ended_at_uptime) = (Some((outcome, unix_s)), uptime);
         });
         self.review_readiness(id);
     }
@@ -278,7 +289,11 @@ impl State {
             history.end.is_some() && history.ended_at_uptime + kept_for < uptime
         };
         let old = self.jobs.iter().filter(|(_, job)| is_old(job)).map(|(&id, _)| id);
-        Vec::from_iter(old).into_iter().for_each(|id| _ = self.forget_job(id));
+        let mut old = std::collections::BTreeSet::from_iter(old);
+        if !old.is_empty() {
+            self.readers().for_each(|(earlier, _)| _ = old.remove(&earlier));
+        }
+        old.into_iter().for_each(|id| _ = self.forget_job(id));
     }
 
     /// The job must have ended.
@@ -286,7 +301,6 @@ impl State {
         self.volumes.remove_job(id);
         let job = self.jobs.remove(&id).expect("the job is on record");
         self.recount_footprint(id);
-        self.note_removed_array(&job);
         self.job_keys.remove(&(job.submission.job.tenant, job.submission.key.clone()));
         let pages =
             job.tasks.iter().flat_map(|tasks| tasks.pages.keys()).map(|&page| Key::Tasks(id, page));

@@ -2,11 +2,9 @@
 
 use super::planning::PlannerSlot;
 use super::published::Batch;
-use super::removal::Tombstone;
-use super::rounds::Route;
-use super::{FIRST_UPTIME_SAVE, HOUSEKEEPING_EVERY, Node, Settings, State};
-use crate::lease_table::LeaseTable;
-use crate::records::{FORMAT, History, Key, LastIds, Membership, OLDEST_FORMAT, find};
+use super::{FIRST_UPTIME_SAVE, HOUSEKEEPING_EVERY, Settings, State};
+use crate::membership::Membership;
+use crate::records::{self, FORMAT, History, Key, LastIds, OLDEST_FORMAT, find};
 use anyhow::{Context, ensure};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,11 +13,8 @@ use tidewater_catalog::Contents;
 use tidewater_model::api::{DEFAULT_TENANT, TenantChange};
 use tidewater_model::stored::decode;
 use tidewater_model::{JobId, ThreadId, ThreadKey};
-use tidewater_protocol::cells::Cells;
 use tidewater_protocol::entry::Entry;
-use tidewater_protocol::leases::Leases;
 use tidewater_protocol::lineage::Lineage;
-use tidewater_protocol::steady_time::SteadyClock;
 use tidewater_scheduler::Planner;
 
 type Entries = BTreeMap<JobId, Vec<(ThreadId, Entry)>>;
@@ -60,6 +55,7 @@ impl State {
                 state.directory.stop_job(id, outcome);
             }
             state.planner.present().add_job(spec);
+            state.thread_times.inherit(now, id, spec.tenant, job.account.times);
             let mut ended_ranks = 0;
             for (thread, entry) in state.directory.entries(id) {
                 state.planner.present().locate(ThreadKey { job: id, thread }, entry.living_on());
@@ -68,6 +64,10 @@ impl State {
             state.planner.present().inherit_ended_ranks(id, ended_ranks);
             state.published.recoveries.insert(id, recoveries);
         }
+        let threads = state.directory.jobs().flat_map(|(job, _)| {
+            state.directory.entries(job).map(move |(thread, _)| ThreadKey { job, thread })
+        });
+        Vec::from_iter(threads).into_iter().for_each(|key| state.recount_grant(key));
         if format < FORMAT {
             state.writes.put(Key::Format, &FORMAT);
         }
@@ -75,11 +75,11 @@ impl State {
             state.add_tenant(DEFAULT_TENANT, &TenantChange::default())?;
         }
         state.newly_waiting = state.waiting_jobs().into_iter().map(|(_, job)| job).collect();
-        state.roster.update(state.published.members.since(0).map(|(_, member)| member));
+        let recorded = state.published.members.since(0).map(|(_, member)| member);
+        state.members.finish_inheriting(now, recorded);
         state.check_capacity();
-        state.expect_absent_nodes();
-        state.poke_to_sync.extend(state.sessions.values());
-        state.poke_to_heartbeat.extend(state.sessions.values());
+        state.poke_to_sync.extend(state.members.live());
+        state.poke_to_heartbeat.extend(state.members.live());
         state.absorb_directory();
         Ok(state)
     }
@@ -88,37 +88,26 @@ impl State {
         match key {
             Key::LastIds => {
                 self.last_ids = decode(value)?;
-                let mut leases = self.leases.lock();
-                *leases = Leases::new(leases.lease(), self.last_ids.session, self.now);
+                self.members.inherit_last_session(self.now, self.last_ids.session);
             }
-            Key::Disk(node) => self.disks.inherit(node, decode(value)?),
+            Key::Disk(node) => self.members.inherit_disk(node, decode(value)?),
             Key::Format | Key::Cluster | Key::Term(_) => {}
             Key::Uptime => {
                 self.uptime = decode(value)?;
-                self.uploads.resume_ageing(self.uptime);
+                self.storage.resume_ageing(self.uptime);
             }
             Key::Tenant(id) => self.install_tenant(id, decode(value)?),
-            Key::Node(id) => {
-                let Membership { member, lease, version, drains_itself } = decode(value)?;
-                if member.forgotten {
-                    self.published.members.set(version, member);
-                    return Ok(());
+            Key::Node(_) => {
+                let record: records::Membership = decode(value)?;
+                if let Some(node) = self.members.inherit(self.now, &record) {
+                    if let Some(seat) = node.seat() {
+                        self.ledger.inherit(seat.session, node.member().spec.memory_bytes);
+                        self.gauges.inherit(seat.session);
+                        self.directory.open_session(seat);
+                    }
+                    self.planner.present().set_member(node.member());
                 }
-                let route = if self.cells.is_leaders(id) { Route::Direct } else { Route::Unknown };
-                let mut node = Node { route, hosted: None, ..Node::new(member, lease, self.now) };
-                node.drain.is_its_own = drains_itself;
-                if let Some(seat) = node.seat() {
-                    self.leases.lock().inherit(seat, node.lease);
-                    self.ledger.inherit(seat.session, node.member.spec.memory_bytes);
-                    self.gauges.inherit(seat.session);
-                    self.directory.open_session(seat);
-                    self.sessions.insert(seat.session, id);
-                }
-                self.planner.present().set_member(&node.member);
-                self.published.members.set(version, node.member.clone());
-                self.leases.set_member(&node.member, node.lease);
-                self.node_names.insert(node.member.spec.name.clone(), id);
-                self.nodes.insert(id, node);
+                self.published.members.set(record.version, record.member);
             }
             Key::Submission(_) => self.insert_job(decode(value)?),
             Key::History(id) => {
@@ -139,10 +128,13 @@ impl State {
             Key::Usage(tenant, at) => {
                 self.accounts.usage.entry(tenant).or_default().load(at, decode(value)?)
             }
-            Key::Upload(owner, digest) => self.uploads.insert(owner, digest, decode(value)?),
+            Key::Upload(owner, digest) => {
+                self.storage.inherit_upload(owner, digest, decode(value)?)
+            }
             Key::LeaseBound(id) => self.ledger.inherit_bound(id, decode(value)?),
-            Key::Tombstone(id) => _ = self.tombstones.insert(id, Tombstone::new(decode(value)?)),
+            Key::Tombstone(id) => self.storage.inherit_tombstone(id, decode(value)?),
             Key::Stores(id) => self.stores.inherit(id, decode(value)?),
+            Key::LateFile(id, _) => self.late_files.inherit(id, decode(value)?),
             Key::Volume(_) => self.volumes.load(decode(value)?),
             Key::Publication(id) => _ = self.stores.publications.insert(id, decode(value)?),
             Key::Publisher(id, _) => {
@@ -160,9 +152,10 @@ impl State {
     }
 
     fn empty(term: u64, lineage: Lineage, settings: &Settings, now: Duration) -> Self {
-        let last_ids = LastIds::default();
         Self {
             now,
+            clock: settings.clock.clone(),
+            audits: settings.audits,
             lineage: Arc::new(lineage),
             uptime: Duration::ZERO,
             ticked_at: now,
@@ -170,47 +163,34 @@ impl State {
             next_uptime_save: now + FIRST_UPTIME_SAVE,
             keep_ended_jobs: settings.keep_ended_jobs,
             forget_after: settings.forget_after,
-            wall_clocks: Default::default(),
-            steady_clock: SteadyClock::starting(term, now),
-            next_clock_count: now,
             address: settings.address.clone(),
-            cells: Cells::new(settings.cell_nodes),
             directory: Default::default(),
-            leases: Arc::new(LeaseTable::new(Leases::new(settings.lease, last_ids.session, now))),
             ledger: Default::default(),
             memory: Default::default(),
             planner: PlannerSlot::new(Planner::new(now, term << 32)),
-            last_ids,
+            last_ids: LastIds::default(),
+            members: Membership::new(now, term, settings.lease, settings.cell_nodes),
             tenants: Default::default(),
             tokens: Default::default(),
-            nodes: Default::default(),
-            node_names: Default::default(),
-            roster: Default::default(),
-            sessions: Default::default(),
-            shunned: Default::default(),
-            is_any_cut_off: false,
             jobs: Default::default(),
-            uploads: Default::default(),
-            lost: Default::default(),
-            garbage: Default::default(),
             read_backs: Default::default(),
             stopping: Default::default(),
             held_successes: Default::default(),
-            footprints: Default::default(),
-            disks: Default::default(),
+            storage: Default::default(),
             stores: Default::default(),
             listings: Default::default(),
+            late_files: Default::default(),
+            file_work: Default::default(),
             repairs: Default::default(),
             volumes: Default::default(),
             volume_upkeep: Default::default(),
             job_keys: Default::default(),
-            tombstones: Default::default(),
             queue: Default::default(),
             dependencies: Default::default(),
             ended_tasks: Vec::new(),
             accounts: Default::default(),
+            thread_times: Default::default(),
             gauges: Default::default(),
-            gather_until: now,
             newly_waiting: Default::default(),
             backlog: Default::default(),
             next_plan: now,
@@ -218,7 +198,6 @@ impl State {
             stalls: Default::default(),
             setbacks: Default::default(),
             next_capacity_check: now,
-            next_reachability_check: now,
             next_housekeeping: now + HOUSEKEEPING_EVERY,
             decisions: Default::default(),
             writes: Default::default(),

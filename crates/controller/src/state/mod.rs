@@ -1,5 +1,8 @@
 //! All that a leader knows, and every decision that it makes. No I/O happens here.
 //!
+//! Nodes belong to [`Membership`], stored files to [`Storage`], threads to [`Directory`] and quota to [`Ledger`].
+//! Each keeps its own state and knows none of the others. [`State`] keeps the jobs, and carries news between them.
+//!
 //! Invariant: whatever must outlive the leader is written to `writes` by the decision that changes
 //! it, so a batch always holds whole decisions. The rest is rebuilt: loads come with heartbeats,
 //! leased quota with syncs, and plans from both.
@@ -11,11 +14,9 @@ mod accounts;
 mod admission;
 mod arrays;
 mod backlog;
-mod clocks;
 mod dependencies;
-mod disks;
 mod drains;
-mod footprints;
+mod file_work;
 mod garbage;
 mod gauges;
 mod health;
@@ -24,6 +25,8 @@ mod held_up;
 mod job_views;
 mod jobs;
 mod lags;
+mod late_files;
+mod late_requests;
 mod listings;
 mod load;
 mod members;
@@ -43,9 +46,9 @@ mod shut_out;
 mod stalls;
 mod stopping;
 mod storage;
+mod storage_grants;
 mod stores;
 mod tenants;
-mod unmarked;
 mod unreachable;
 mod uploads;
 mod usage;
@@ -54,6 +57,8 @@ mod volume_upkeep;
 mod volumes;
 
 pub use admission::Admission;
+pub use file_work::{EarlierJob, FileWork};
+pub use late_files::Found;
 pub use moves::PendingMove;
 pub use published::Batch;
 pub use repairs::PendingRepair;
@@ -61,11 +66,11 @@ pub use stores::StoreWork;
 pub use tenants::{Scope, TokenHash};
 pub use volume_upkeep::PendingVolumeRepair;
 
-use crate::lease_table::LeaseTable;
+use crate::clock::Clock;
+use crate::membership::{Membership, Node};
 use crate::records::{Key, LastIds, Tenant, Writes};
-use crate::store::Item;
+use crate::storage::Storage;
 use jobs::JobState;
-use members::Node;
 use published::Published;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::num::NonZeroU32;
@@ -73,22 +78,16 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_catalog::Change;
 use tidewater_model::api::Decision;
-use tidewater_model::{JobId, NodeId, SessionId, TenantId};
-use tidewater_protocol::cells::Cells;
+use tidewater_model::{JobId, NodeId, TenantId};
 use tidewater_protocol::directory::{Directory, Outcome};
-use tidewater_protocol::holders::Roster;
 use tidewater_protocol::ledger::Ledger;
 use tidewater_protocol::lineage::{Lineage, Position};
-use tidewater_protocol::steady_time::SteadyClock;
-use tidewater_protocol::time::Majority;
 
 const HOUSEKEEPING_EVERY: Duration = Duration::from_secs(600);
 /// A new leader saves the uptime this soon, and then ever less often, so that short terms add up too.
 const FIRST_UPTIME_SAVE: Duration = Duration::from_secs(10);
 /// A longer gap between two ticks means that this controller was paused, or its machine asleep.
 const LONGEST_GAP_AWAKE: Duration = Duration::from_secs(10);
-const CHECK_REACHABILITY_EVERY: Duration = Duration::from_millis(500);
-const COUNT_CLOCKS_EVERY: Duration = Duration::from_secs(1);
 
 /// What a controller was started with.
 #[derive(Clone)]
@@ -101,10 +100,16 @@ pub struct Settings {
     pub keep_ended_jobs: Option<Duration>,
     /// For how long a node that has drained itself and left is expected back.
     pub forget_after: Duration,
+    pub clock: Arc<dyn Clock>,
+    /// Whether a debug build recounts its running totals after each decision. A benchmark turns that off.
+    pub audits: bool,
 }
 
 pub struct State {
+    /// When this decision began.
     now: Duration,
+    clock: Arc<dyn Clock>,
+    audits: bool,
     pub lineage: Arc<Lineage>,
     /// For how long the cluster has had a leader that was awake, counted on steady clocks. What a
     /// leader had not saved is lost with it, so this can only fall short.
@@ -114,13 +119,9 @@ pub struct State {
     next_uptime_save: Duration,
     keep_ended_jobs: Option<Duration>,
     forget_after: Duration,
-    wall_clocks: Majority,
-    steady_clock: SteadyClock,
-    next_clock_count: Duration,
     address: String,
-    cells: Cells,
+    members: Membership,
     directory: Directory,
-    pub leases: Arc<LeaseTable>,
     ledger: Ledger,
     memory: memory::Memory,
     planner: planning::PlannerSlot,
@@ -128,15 +129,6 @@ pub struct State {
     last_ids: LastIds,
     tenants: BTreeMap<TenantId, Tenant>,
     tokens: BTreeMap<TokenHash, TenantId>,
-    nodes: BTreeMap<NodeId, Node>,
-    node_names: BTreeMap<String, NodeId>,
-    /// The same nodes, for judging and choosing holders as they do.
-    roster: Roster,
-    sessions: BTreeMap<SessionId, NodeId>,
-    /// The nodes that cannot be reached.
-    shunned: BTreeMap<NodeId, unreachable::Shunned>,
-    /// Whether any node fails to reach another, even if none can be blamed for it.
-    is_any_cut_off: bool,
     jobs: BTreeMap<JobId, JobState>,
     /// Each of `jobs`, by the key that its client gave it.
     job_keys: BTreeMap<(TenantId, String), JobId>,
@@ -145,35 +137,28 @@ pub struct State {
     /// Tasks that this decision has ended, which have yet to be folded into their arrays.
     ended_tasks: Vec<JobId>,
     accounts: accounts::Accounts,
-    /// By the id of a removed segment of output.
-    tombstones: BTreeMap<u64, removal::Tombstone>,
-    uploads: uploads::Uploads,
-    /// What no controller held when all of them last answered.
-    lost: BTreeMap<Item, u64>,
+    thread_times: crate::thread_time::ThreadTimes,
     stopping: stopping::Stops,
     stalls: stalls::Stalls,
     setbacks: setbacks::Setbacks,
     /// Jobs that have succeeded, unless a node finds their files damaged.
     held_successes: held_successes::HeldSuccesses,
-    footprints: footprints::Footprints,
-    disks: disks::Disks,
+    storage: Storage,
     stores: stores::Stores,
     listings: listings::Listings,
+    late_files: late_files::LateFiles,
+    file_work: file_work::Work,
     repairs: repairs::Repairs,
     volumes: tidewater_protocol::chunks::Volumes,
     volume_upkeep: volume_upkeep::VolumeUpkeep,
-    garbage: garbage::Garbage,
     read_backs: read_backs::ReadBacks,
 
-    /// Nothing is placed before this, because most of the cluster is expected back.
-    gather_until: Duration,
     /// Jobs whose threads have come to need a node since jobs were last placed.
     newly_waiting: BTreeSet<JobId>,
     backlog: backlog::Backlog,
     next_plan: Duration,
     lags: lags::Lags,
     next_capacity_check: Duration,
-    next_reachability_check: Duration,
     next_housekeeping: Duration,
     /// The planner's newest orders.
     decisions: VecDeque<Decision>,
@@ -198,17 +183,18 @@ impl State {
         if gap <= LONGEST_GAP_AWAKE {
             self.uptime += gap;
         }
-        let expired = self.leases.lock().expire(self.now);
-        for seat in expired {
+        for seat in self.members.expire_leases(self.now) {
             self.end_session(seat, "its lease ran out");
         }
-        self.cells.forget_silent(self.now);
         self.sample_gauges();
         self.save_lags();
-        self.save_disk_histories();
+        for (node, history) in self.members.take_disk_histories(self.now) {
+            self.writes.put(Key::Disk(node), history);
+        }
         self.age_uploads();
         self.end_stalled_stops();
         self.meter_jobs();
+        self.thread_times.tick(self.now);
         self.check_stalls();
         self.check_setbacks();
         self.share_memory();
@@ -218,17 +204,10 @@ impl State {
             self.check_capacity();
             self.check_stranded();
         }
-        if self.now >= self.next_reachability_check {
-            self.next_reachability_check = self.now + CHECK_REACHABILITY_EVERY;
-            self.judge_reachability();
+        for member in self.members.judge_reachability(self.now, self.uptime) {
+            self.show_member_to_planner(member);
         }
-        if self.now >= self.next_clock_count {
-            self.next_clock_count = self.now + COUNT_CLOCKS_EVERY;
-            let live = self.nodes.values().filter(|node| node.member.session.is_some());
-            self.wall_clocks.count(
-                live.filter_map(|it| Some((it.member.spec.machine.as_str(), it.clock_origin?))),
-            );
-        }
+        self.members.count_clocks(self.now);
         if self.now >= self.next_housekeeping {
             self.next_housekeeping = self.now + HOUSEKEEPING_EVERY;
             self.directory.forgive_losses();
@@ -246,7 +225,7 @@ impl State {
         self.run_queue();
         self.place_waiting_threads();
         self.absorb_directory();
-        if cfg!(debug_assertions) {
+        if cfg!(debug_assertions) && self.audits {
             self.ledger.audit();
             self.ledger.audit_jobs(
                 self.directory.jobs().map(|(id, it)| (id, self.counted_entries(id, *it))),
@@ -257,7 +236,9 @@ impl State {
         self.release_dependents();
         self.save_volumes();
         #[cfg(test)]
-        self.assert_footprints_are_current();
+        if self.audits {
+            self.assert_footprints_are_current();
+        }
         for (tenant, bound) in self.ledger.take_changed_bounds() {
             self.writes.put(Key::LeaseBound(tenant), &bound);
         }
@@ -267,7 +248,7 @@ impl State {
                 true => &mut self.poke_to_sync,
                 false => &mut self.poke_to_heartbeat,
             };
-            pokes.extend(self.sessions.get(&session));
+            pokes.extend(self.members.node_of(session));
         }
     }
 
@@ -303,6 +284,7 @@ impl State {
     fn absorb_directory(&mut self) {
         let changes = self.directory.take_changes();
         for (key, entry) in changes.entries {
+            self.recount_grant(key);
             if self.directory.unplaced().contains(&key) {
                 self.newly_waiting.insert(key.job);
             }

@@ -39,7 +39,7 @@ impl State {
         to: &str,
         threads: Option<Vec<u64>>,
     ) -> Result<PendingMove> {
-        let member = &self.node_named(to)?.member;
+        let member = self.members.named(to)?.member();
         let spec = &self.jobs[&job].submission.job;
         if self.jobs[&job].history.is_queued {
             return Err(Error::Refused(format!(
@@ -112,7 +112,7 @@ impl State {
 
     fn check_destination(&self, pending: &PendingMove) -> Result<()> {
         let forgotten = || Error::NotFound("that node has been forgotten; choose another".into());
-        let member = &self.nodes.get(&pending.to).ok_or_else(forgotten)?.member;
+        let member = self.members.get(pending.to).ok_or_else(forgotten)?.member();
         let name = &member.spec.name;
         let why = if pending.threads.is_empty() {
             return Ok(());
@@ -132,18 +132,18 @@ impl State {
     /// Whether other tenants' threads are short of memory there, or have its CPUs to themselves and
     /// want them all.
     fn is_needed_by_others(&self, node: NodeId, tenant: TenantId) -> bool {
-        let node = &self.nodes[&node];
-        let loads = node.report.jobs.iter().filter(|load| load.threads > 0);
+        let node = &self.members[node];
+        let loads = node.report().jobs.iter().filter(|load| load.threads > 0);
         let (own, others): (Vec<_>, Vec<_>) =
             loads.partition(|load| self.can_see(Scope::Tenant(tenant), load.job));
         let wanted_cpus: f64 = others.iter().map(|load| load.runnable).sum();
-        (!others.is_empty() && node.report.memory.wanted_bytes > 0)
-            || (own.is_empty() && wanted_cpus >= node.member.spec.cpus)
+        (!others.is_empty() && node.report().memory.wanted_bytes > 0)
+            || (own.is_empty() && wanted_cpus >= node.member().spec.cpus)
     }
 
     fn is_being_moved(&self, tenant: TenantId) -> bool {
         let Some(planner) = self.planner.get() else { return true };
-        let mut orders = self.nodes.keys().flat_map(|&node| planner.orders(node));
+        let mut orders = self.members.nodes().flat_map(|node| planner.orders(node.id()));
         orders.any(|order| self.can_see(Scope::Tenant(tenant), order.job))
     }
 

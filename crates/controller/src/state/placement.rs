@@ -4,7 +4,6 @@
 //! What is left goes to the [backlog](super::backlog).
 
 use super::State;
-use crate::clock;
 use std::iter::successors;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
@@ -27,23 +26,23 @@ impl State {
             return;
         }
         self.place_new_jobs();
-        if self.now < self.gather_until || !self.backlog.placing.may_work(self.now) {
+        if self.members.is_gathering(self.now) || !self.backlog.placing.may_work(self.now) {
             return;
         }
-        let began = clock::now();
+        let began = self.clock.now();
         match self.backlog.sharers() {
             Some(jobs) => self.place_together(&jobs, began),
             None => self.place_one_by_one(began + SLICE),
         }
-        self.backlog.placing.charge(self.now, clock::now() - began);
+        self.backlog.placing.charge(self.now, self.clock.now() - began);
     }
 
     fn place_one_by_one(&mut self, deadline: Duration) {
         while let Some(job) = self.backlog.pop() {
-            let began = clock::now();
+            let began = self.clock.now();
             self.try_to_place(job);
-            self.backlog.note_try(clock::now() - began);
-            if clock::now() >= deadline {
+            self.backlog.note_try(self.clock.now() - began);
+            if self.clock.now() >= deadline {
                 break;
             }
         }
@@ -56,10 +55,10 @@ impl State {
         let threads = |job| if lacks_room(job) { 1 } else { self.unplaced_of(job).count() as u64 };
         let expected = jobs.iter().map(|&job| (job, threads(job))).collect();
         self.planner.present().share_a_survey(self.now, expected);
-        let deadline = clock::now() + SLICE.max(clock::now() - began);
+        let deadline = self.clock.now() + SLICE.max(self.clock.now() - began);
         for _ in jobs {
             self.backlog.pop().into_iter().for_each(|job| self.try_to_place(job));
-            if clock::now() >= deadline {
+            if self.clock.now() >= deadline {
                 break;
             }
         }
@@ -75,20 +74,20 @@ impl State {
     /// A job that is waiting already is left to the backlog.
     fn place_new_jobs(&mut self) {
         let mut deadline = None;
-        while self.now >= self.gather_until
+        while !self.members.is_gathering(self.now)
             && let Some(id) = self.newly_waiting.pop_first()
         {
             let Some(job) = self.jobs.get_mut(&id).filter(|it| it.unplaceable.is_none()) else {
                 continue;
             };
-            let began = clock::now();
+            let began = self.clock.now();
             if began >= *deadline.get_or_insert(began + SLICE) || !self.backlog.may_admit(self.now)
             {
                 job.unplaceable = Some("many jobs are being placed, and its turn is coming".into());
                 self.backlog.push_front(job.submission.job.tenant, id);
             } else {
                 self.try_to_place(id);
-                self.backlog.note_admission(self.now, clock::now() - began);
+                self.backlog.note_admission(self.now, self.clock.now() - began);
             }
         }
     }
@@ -136,9 +135,11 @@ impl State {
         let is_lost = |key| self.directory.entry(key).is_some_and(|it| it.restoring || it.exited);
         let sizes = self.directory.unhoused(job).filter(|&(key, _)| is_lost(key));
         let (threads, largest) = sizes.fold((0, 0), |(n, most), (_, it)| (n + 1, it.max(most)));
-        let nodes = self.nodes.values().filter(|node| threads > 0 && node.is_usable());
+        let nodes = self.members.nodes().filter(|node| threads > 0 && node.is_usable());
         let free = nodes
-            .map(|node| node.member.spec.memory_bytes.saturating_sub(node.report.memory.used_bytes))
+            .map(|node| {
+                node.member().spec.memory_bytes.saturating_sub(node.report().memory.used_bytes)
+            })
             .max()?;
         (largest > free).then(|| {
             format!(
@@ -240,17 +241,20 @@ impl State {
     }
 
     pub(super) fn give(&mut self, key: ThreadKey, node: NodeId) {
-        let seat = self.nodes[&node].seat().expect("the planner chooses only nodes that are up");
+        let seat = self.members[node].seat().expect("the planner chooses only nodes that are up");
         self.directory.place(key, seat);
         let node = self.directory.entry(key).and_then(Entry::living_on);
         self.planner.tell(move |planner| planner.locate(key, node));
     }
 
     pub(super) fn remember(&mut self, Issued { from, tenant, order, reason }: Issued) {
+        // A task's own id means nothing to its user, and is forgotten when it ends.
+        let named = self.reference(order.job).unwrap_or(order.job.into());
         let decision = Decision {
             serial: self.decisions.back().map_or(0, |last| last.serial + 1),
-            decided_at: clock::unix_s(),
-            job: order.job,
+            decided_at: self.clock.unix_s(),
+            job: named.job,
+            task: named.task,
             tenant: self.tenant_name(tenant),
             from: self.name_of(from),
             to: self.name_of(order.to),

@@ -82,6 +82,9 @@ impl State {
                 self.remember(issued);
             }
         }
+        for withheld in plan.withheld {
+            self.remember(withheld);
+        }
         self.planner.planner = Some(planner);
         plan.by_disk.into_iter().for_each(|key| self.send_by_disk(key));
         self.next_plan = self.next_plan.min(plan.next);

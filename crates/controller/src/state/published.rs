@@ -41,8 +41,9 @@ impl State {
     /// Lets heartbeats show a batch that is now durable, and returns its number.
     pub fn publish(&mut self, batch: Batch) -> u64 {
         let died = batch.members.values().any(|(_, member)| member.session.is_none());
-        if died || (!batch.members.is_empty() && self.nodes.len() <= SMALL_CLUSTER_NODES) {
-            self.poke_to_heartbeat.extend(self.sessions.values());
+        if died || (!batch.members.is_empty() && self.members.nodes().len() <= SMALL_CLUSTER_NODES)
+        {
+            self.poke_to_heartbeat.extend(self.members.live());
         }
         batch
             .members
@@ -60,10 +61,11 @@ impl State {
             }
         }
         if !changed.is_empty() {
-            let concerned = self.nodes.iter().filter(|(_, node)| {
-                node.report.jobs.iter().any(|load| changed.contains(&load.job))
-            });
-            self.poke_to_heartbeat.extend(concerned.map(|(id, _)| id));
+            let concerned = self
+                .members
+                .nodes()
+                .filter(|node| node.report().jobs.iter().any(|load| changed.contains(&load.job)));
+            self.poke_to_heartbeat.extend(concerned.map(|node| node.id()));
         }
         self.published.lags_at = self.published.lags_at.max(batch.lags_at);
         self.published.batch = batch.number;

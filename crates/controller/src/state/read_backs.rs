@@ -36,7 +36,9 @@ pub struct ReadBack {
 impl State {
     /// What the node holds that has yet to be read back elsewhere, each with any copy that would then count.
     fn unproven(&self, leaving: NodeId) -> Vec<(Data, Option<Holder>)> {
-        let Some(member) = self.nodes.get(&leaving).map(|it| &it.member) else { return Vec::new() };
+        let Some(member) = self.members.get(leaving).map(|it| it.member()) else {
+            return Vec::new();
+        };
         let is_at_stake = |entry: &Entry| {
             (entry.owner.is_none() || member.session.is_none() && may_be_lost(entry))
                 && entry
@@ -54,8 +56,9 @@ impl State {
         let volumes = volumes.map(|it| (Data::Volume(it.writer.job, it.name.id), &it.replicas[..]));
         let with_reader = |(data, holders): (Data, &[Holder])| {
             let others = holders.iter().filter(|it| it.node != leaving);
-            let mut others = others.filter_map(|it| self.roster.live(it.node)).map(as_holder);
-            (data, others.find(|it| self.roster.counts(it)))
+            let mut others =
+                others.filter_map(|it| self.members.roster().live(it.node)).map(as_holder);
+            (data, others.find(|it| self.members.roster().counts(it)))
         };
         let whole = self.read_backs.get(&leaving).map(|it| &it.1);
         let is_unproven = |&(data, reader): &(Data, Option<Holder>)| {
@@ -102,7 +105,9 @@ impl State {
         let ReadBack { request, data, leaving, reader, .. } = read_back;
         let is_whole = match (request, reply) {
             (_, Reply::Verified { corrupt: None }) => true,
-            (_, Reply::Verified { corrupt: Some(key) }) if self.roster.live(leaving).is_some() => {
+            (_, Reply::Verified { corrupt: Some(key) })
+                if self.members.roster().live(leaving).is_some() =>
+            {
                 self.directory.note_damaged_copy(key, reader.node);
                 false
             }

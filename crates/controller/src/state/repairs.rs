@@ -49,7 +49,7 @@ impl Repairs {
 impl State {
     /// The requests to send. Each must be passed to [`State::end_repair`].
     pub fn take_repairs(&mut self) -> Vec<PendingRepair> {
-        if self.now >= self.gather_until {
+        if !self.members.is_gathering(self.now) {
             let rest = (self.repairs.scanned_to.map_or(Unbounded, Excluded), Unbounded);
             let keys = self.directory.unattended().range(rest).take(SCANNED_AT_ONCE);
             let keys = Vec::from_iter(keys.copied());
@@ -62,7 +62,7 @@ impl State {
     /// Begins a repair if the thread needs one and can have it. Returns whether one is under way.
     pub(super) fn keep_repairing(&mut self, key: ThreadKey) -> bool {
         let Repairs { under_way, failed, .. } = &self.repairs;
-        if under_way.len() < AT_ONCE_PER_NODE * self.sessions.len()
+        if under_way.len() < AT_ONCE_PER_NODE * self.members.live().len()
             && !under_way.contains_key(&key)
             && failed.get(&key).is_none_or(|(retry_at, _)| self.now >= *retry_at)
             && let Some(repair) = self.choose_repair(key)
@@ -97,7 +97,7 @@ impl State {
         let entry = self.directory.entry(key)?;
         let holders = entry.restored_from();
         let failed = self.repairs.failed.get(&key).map_or(&[][..], |it| &it.1);
-        let (target, kept) = self.roster.choose_repair(key, holders, failed)?;
+        let (target, kept) = self.members.roster().choose_repair(key, holders, failed)?;
         let tenant = self.jobs.get(&key.job)?.submission.job.tenant;
         let weight = self.tenants.get(&tenant).map_or(1.0, |it| it.weight);
         let chain = Sought {
@@ -118,8 +118,8 @@ impl State {
         if outcome == Ok(target.boot) {
             self.repairs.failed.remove(&key);
             let present = self.directory.entry(key).map_or(&[][..], |it| it.restored_from());
-            let kept = self.roster.keep_beside(target, present, |it| Some(*it) == kept);
-            if !self.roster.may_replace(present, target, kept) {
+            let kept = self.members.roster().keep_beside(target, present, |it| Some(*it) == kept);
+            if !self.members.roster().may_replace(present, target, kept) {
                 return;
             }
             let holders = BTreeSet::from_iter(kept.into_iter().chain([target]));
@@ -137,8 +137,7 @@ impl State {
 
     /// Takes in what nodes have reported of their disks, and forgets failures that are long past.
     pub(super) fn review_repairs(&mut self) {
-        self.roster.set_bad_disks(self.disks.bad().collect());
-        self.roster.set_may_be_alone(self.is_single_machine());
+        self.members.review_disks();
         self.repairs.failed.retain(|_, (retry_at, _)| self.now < *retry_at + 20 * RETRY_AFTER);
     }
 }

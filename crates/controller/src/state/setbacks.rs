@@ -5,7 +5,6 @@
 //! ledger keeps for it the quota that it had.
 
 use super::State;
-use crate::clock;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::JobId;
@@ -70,7 +69,7 @@ impl State {
     /// Threads of the job have been given up for lost. Returns the setback, which is to be saved.
     pub(super) fn set_back(&mut self, job: JobId) -> Duration {
         let mut setback = self.setback(job);
-        if self.nodes.values().any(|node| node.member.session.is_some() && node.reports == 0) {
+        if self.members.nodes().any(|node| node.member().session.is_some() && node.reports() == 0) {
             // They may have been on a node that has never told this leader how much it had at stake.
             setback.unsaved_for = setback.unsaved_for.max(self.longest_unsaved(job));
         }
@@ -87,7 +86,7 @@ impl State {
         let Some(birth_bytes) = known.map(|it| it.submission.job.birth_bytes) else {
             return;
         };
-        let load = self.nodes[&seat.node].report.jobs.iter().find(|load| load.job == job);
+        let load = self.members[seat.node].report().jobs.iter().find(|load| load.job == job);
         let reported_bytes =
             load.map_or(0, |it| it.memory_bytes.saturating_sub(it.threads * birth_bytes));
         let rows = self.ledger.reservations(seat.session).iter();
@@ -98,17 +97,17 @@ impl State {
 
     /// The longest that the job's threads in this session may have gone without a checkpoint.
     pub(super) fn unsaved_on(&self, job: JobId, seat: Seat) -> Duration {
-        let node = &self.nodes[&seat.node];
-        match node.report.jobs.iter().find(|load| load.job == job) {
+        let node = &self.members[seat.node];
+        match node.report().jobs.iter().find(|load| load.job == job) {
             Some(load) => load.unsaved_for,
-            None if node.reports == 0 && self.is_running(job) => self.longest_unsaved(job),
+            None if node.reports() == 0 && self.is_running(job) => self.longest_unsaved(job),
             None => Duration::ZERO,
         }
     }
 
     fn longest_unsaved(&self, job: JobId) -> Duration {
         let submission = &self.jobs[&job].submission;
-        let age = Duration::try_from_secs_f64(clock::unix_s() - submission.submitted_at);
+        let age = Duration::try_from_secs_f64(self.clock.unix_s() - submission.submitted_at);
         age.unwrap_or_default().min(submission.job.spec.checkpoint_every.unwrap_or(Duration::MAX))
     }
 
@@ -133,9 +132,9 @@ impl State {
     fn sample_jobs(&self) -> BTreeMap<JobId, Sample> {
         let known = self.setbacks.jobs.keys();
         let mut samples = BTreeMap::from_iter(known.map(|&job| (job, Sample::default())));
-        for node in self.nodes.values() {
-            let is_silent = self.now > node.heard_at + SILENT_AFTER;
-            for load in &node.report.jobs {
+        for node in self.members.nodes() {
+            let is_silent = self.now > node.heard_at() + SILENT_AFTER;
+            for load in &node.report().jobs {
                 let sample = samples.entry(load.job).or_default();
                 sample.unsaved_for = sample.unsaved_for.max(load.unsaved_for);
                 sample.is_interrupted |= is_silent && load.threads > 0;

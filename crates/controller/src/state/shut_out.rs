@@ -17,30 +17,30 @@ impl State {
 
     /// The jobs for which other nodes have the memory, but none of those a worker that takes a thread.
     pub(super) fn shut_out_jobs(&self, node: NodeId, loads: &[JobLoad]) -> BTreeSet<JobId> {
-        if !self.nodes[&node].member.draining {
+        if !self.members[node].member().draining {
             return BTreeSet::new();
         }
         let Some(planner) = self.planner.get() else {
-            return self.nodes[&node].drain.shut_out.clone();
+            return self.members[node].shut_out_jobs().clone();
         };
         let is_shut_out = |load: &&JobLoad| {
             let Some(job) = self.jobs.get(&load.job) else { return false };
             let could_run_it = |other: &&Node| {
-                let spec = &other.member.spec;
+                let spec = &other.member().spec;
                 other.is_usable()
                     && spec.cpu.meets(job.submission.job.cpu)
-                    && other.report.memory.used_bytes + load.largest_thread_bytes
+                    && other.report().memory.used_bytes + load.largest_thread_bytes
                         <= spec.memory_bytes
             };
             let takes_it = |other: &Node| {
-                planner.can_map_another(load.job, other.member.id)
-                    && !other.report.jobs.iter().any(|it| it.job == load.job && it.has_refused)
+                planner.can_map_another(load.job, other.id())
+                    && !other.report().jobs.iter().any(|it| it.job == load.job && it.has_refused)
             };
-            let mut others = self.nodes.values().filter(could_run_it).peekable();
+            let mut others = self.members.nodes().filter(could_run_it).peekable();
             others.peek().is_some() && !others.any(takes_it)
         };
         // Threads that have nowhere to go from a node which is stopping would lose their work.
-        let orders = self.nodes[&node].drain.is_stopping.then(|| planner.orders(node));
+        let orders = self.members[node].is_stopping().then(|| planner.orders(node));
         let is_stranded =
             |job| orders.as_ref().is_some_and(|all| all.iter().all(|it| it.job != job));
         loads

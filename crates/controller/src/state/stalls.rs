@@ -49,8 +49,9 @@ impl State {
             return;
         }
         let mut reported = BTreeMap::<JobId, BTreeMap<NodeId, Stall>>::new();
-        for (&id, node) in &self.nodes {
-            for load in &node.report.jobs {
+        for node in self.members.nodes() {
+            let id = node.id();
+            for load in &node.report().jobs {
                 if let Some(stall) = load.stall.filter(|stall| stall.lasted >= NOTICED_AFTER) {
                     reported.entry(load.job).or_default().insert(id, stall);
                 }
@@ -100,7 +101,7 @@ impl State {
 
     /// The nodes are asked, since the directory does not record the exits of a job that recovers as a whole.
     fn fail_if_one_thread_is_left(&mut self, job: JobId) {
-        let loads = self.nodes.values().flat_map(|node| &node.report.jobs);
+        let loads = self.members.nodes().flat_map(|node| &node.report().jobs);
         if loads.filter(|load| load.job == job).map(|load| load.threads).sum::<u64>() == 1 {
             let reason = "a thread waits for a message from anyone, but every other thread has ended; \
                 have it receive no more than is sent, or give the receive a timeout";

@@ -12,8 +12,6 @@ use tidewater_protocol::ending::{Action, Ending, Event, Phase};
 
 /// A job may stop waiting for its threads' last output when none has come for this long.
 const OUTPUT_TIMEOUT: Duration = Duration::from_secs(10);
-/// A thread that needs a store which has failed may never be saved, or finish its replay.
-const CATCH_UP_WITHOUT_STORE: Duration = Duration::from_secs(20);
 /// The nodes that could make room for a lost thread take turns, since one may be unable to.
 const TURN_TO_MAKE_WAY: Duration = Duration::from_secs(5);
 /// A longer gap between ticks was the leader's own pause, in which no thread could have been heard.
@@ -26,8 +24,6 @@ pub(super) struct Stops {
     quiet_for: BTreeMap<JobId, Duration>,
     /// The node on which a job's threads are to make way for a lost one.
     making_way: BTreeMap<JobId, NodeId>,
-    /// With the job's count of recoveries then.
-    store_failed_at: BTreeMap<JobId, (Duration, u64)>,
     ticked_at: Duration,
 }
 
@@ -38,7 +34,6 @@ impl Stops {
 
     pub fn remove(&mut self, job: JobId) {
         self.quiet_for.remove(&job);
-        self.store_failed_at.remove(&job);
     }
 
     pub fn must_make_way(&self, job: JobId, node: NodeId) -> bool {
@@ -82,20 +77,12 @@ impl State {
         history.stopping == Some(Outcome::Cancelled) || history.cancel_key.is_some()
     }
 
-    /// Nodes repeat this for as long as a thread waits for the store.
+    /// Nodes repeat this for as long as a thread waits for the store. A replay that needs it goes on if it is mended.
     pub(super) fn stop_for_store(&mut self, job: JobId, outcome: Outcome) {
-        let recoveries = self.directory.tally(job).unwrap_or_default().recoveries;
-        let (failed_at, recoveries_then) =
-            *self.stopping.store_failed_at.entry(job).or_insert((self.now, recoveries));
-        // A checkpoint that the store itself holds up ends in a recovery.
-        let is_being_saved =
-            recoveries == recoveries_then && self.directory.is_last_checkpoint_coming(job);
-        let event = if is_being_saved || self.now < failed_at + CATCH_UP_WITHOUT_STORE {
-            Event::Stop
-        } else {
-            Event::Abort
-        };
-        self.step_ending(job, &event(outcome));
+        if let Outcome::Broken(why) = &outcome {
+            self.note_store_trouble(job, why);
+        }
+        self.step_ending(job, &Event::Stop(outcome));
     }
 
     fn ending(&self, job: JobId) -> Ending<'_> {
@@ -135,11 +122,18 @@ impl State {
                  `--force` gives them up",
                 tally.catching_up
             )),
+            Phase::Delivering if tally.replayable > 0 && tally.recoveries > 0 => Some(format!(
+                "it is ending, and {} threads have yet to deliver files that they must make again\
+                 {aside}; `tidewater cancel`{twice} takes the files as they are, and with `--force` \
+                 gives them up",
+                tally.replayable
+            )),
             Phase::Delivering => Some(format!(
                 "it is ending, and {} threads have yet to deliver their output and files{aside}; \
                  `tidewater cancel --force` gives them up",
                 tally.awaited
             )),
+            Phase::Releasing if cause.is_none() && self.is_publishing_apace(job) => None,
             Phase::Releasing if self.has_unpublished_files(job) => Some(format!(
                 "it has finished, and its files are being published{aside}; `tidewater cancel \
                  --force` stops that, and leaves them for `tidewater fetch`"
@@ -157,19 +151,19 @@ impl State {
     fn node_to_make_way(&self, job: JobId) -> Option<NodeId> {
         let needed = self.directory.awaited_unhoused(job).map(|(_, bytes)| bytes).min()?;
         let free = |node: &Node| {
-            node.member.spec.memory_bytes.saturating_sub(node.report.memory.used_bytes)
+            node.member().spec.memory_bytes.saturating_sub(node.report().memory.used_bytes)
         };
         let would_do = |node: &&Node| {
-            let load = node.report.jobs.iter().find(|load| load.job == job);
+            let load = node.report().jobs.iter().find(|load| load.job == job);
             load.is_some_and(|load| free(node).saturating_add(load.memory_bytes) >= needed)
         };
-        let usable = self.nodes.values().filter(|node| node.is_usable());
+        let usable = self.members.nodes().filter(|node| node.is_usable());
         if usable.clone().any(|node| free(node) >= needed) {
             return None;
         }
         let nodes = Vec::from_iter(usable.filter(would_do));
         let turn = (self.now.as_secs() / TURN_TO_MAKE_WAY.as_secs()) as usize;
-        Some(nodes[turn.checked_rem(nodes.len())?].member.id)
+        Some(nodes[turn.checked_rem(nodes.len())?].id())
     }
 
     pub(super) fn end_stalled_stops(&mut self) {

@@ -1,20 +1,18 @@
 //! What the controllers' disks should hold, and how much of it is each tenant's: its jobs' output
 //! and files, and its uploads. Its files' chunks on the nodes' disks count too.
 //!
-//! Nothing that was confirmed is ever deleted to make room. An upload past a tenant's limit is
-//! refused, and a job that writes past it fails. Files that a crash had delivered twice count once, for as
+//! Nothing that was confirmed is ever deleted to make room. An upload past a tenant's limit is refused, and so is a
+//! [grant](super::storage_grants) to a thread. Files that a crash had delivered twice count once, for as
 //! long as the disks then hold no more than twice the limit. No job is refused for the sake of [deleted files](super::garbage).
 
 use super::State;
-use super::footprints::{Footprint, RECORD_BYTES};
 use crate::error::{Error, Result};
+use crate::storage::RECORD_BYTES;
 use crate::store::{Item, Segment};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use tidewater_model::units::Size;
 use tidewater_model::{Behaviour, Digest, JobId, JobRef, TenantId};
-use tidewater_protocol::directory::Outcome;
-use tidewater_protocol::ending::Event;
 
 /// The catalog is small, and every leader holds all of it in memory. So each tenant has this much of
 /// it, whatever its limit on the disks.
@@ -79,7 +77,7 @@ impl State {
     /// the uploads that none uses, which their owners can most easily replace.
     pub fn stored_items(&self) -> Vec<Item> {
         let in_use = BTreeSet::from_iter(self.blobs_in_use().map(|(digest, _)| digest));
-        let unused = &BTreeSet::from_iter(self.uploads.digests()) - &in_use;
+        let unused = &BTreeSet::from_iter(self.storage.kept_uploads()) - &in_use;
         let output = self.jobs.values().flat_map(|job| &job.history.output);
         let (in_use, unused) =
             (in_use.into_iter().map(Item::Blob), unused.into_iter().map(Item::Blob));
@@ -87,7 +85,7 @@ impl State {
     }
 
     pub(super) fn stored_blobs(&self) -> BTreeSet<Digest> {
-        self.blobs_in_use().map(|(digest, _)| digest).chain(self.uploads.digests()).collect()
+        self.blobs_in_use().map(|(digest, _)| digest).chain(self.storage.kept_uploads()).collect()
     }
 
     /// The programs and inputs of running jobs, each with the job's tenant.
@@ -96,14 +94,27 @@ impl State {
             .jobs
             .values()
             .filter(|job| job.history.end.is_none() && job.submission.job.task.is_none());
-        running.map(|job| &job.submission.job).flat_map(|job| {
-            let inputs = job.spec.inputs.iter().map(|input| input.digest);
-            inputs.chain([job.spec.program]).map(|digest| (digest, job.tenant))
-        })
+        running
+            .map(|job| &job.submission.job)
+            .flat_map(|job| self.uploads_of(job.id).map(|digest| (digest, job.tenant)))
+    }
+
+    /// The job must be on record.
+    pub(super) fn uploads_of(&self, job: JobId) -> impl Iterator<Item = Digest> {
+        let spec = &self.jobs[&job].submission.job.spec;
+        spec.inputs
+            .iter()
+            .map(|input| input.digest)
+            .chain(self.late_files.digests(job))
+            .chain([spec.program])
     }
 
     pub fn is_of_first_release(&self, job: JobId) -> bool {
         self.jobs.get(&job).is_some_and(|it| it.submission.job.behaviour == Behaviour::V1)
+    }
+
+    pub fn is_wide(&self, job: JobId) -> bool {
+        self.jobs.get(&job).is_some_and(|it| it.submission.job.spec.is_wide())
     }
 
     pub fn note_voided_output(&mut self, job: JobId, bytes: u64) {
@@ -112,57 +123,45 @@ impl State {
         }
     }
 
-    /// Reserves room for the job's output that is not yet confirmed: `written_bytes`, and what each of its
-    /// writers adds. Fails those whose part does not fit, and returns them. A writer is the job, or a task of it.
-    pub fn make_room_for_output(
-        &mut self,
-        job: JobId,
-        written_bytes: u64,
-        added_bytes: BTreeMap<JobId, u64>,
-    ) -> BTreeSet<JobId> {
-        let Some(known) = self.jobs.get_mut(&job) else { return BTreeSet::new() };
-        known.unconfirmed_bytes = written_bytes;
-        let (tenant, mut refused) = (known.submission.job.tenant, BTreeSet::new());
-        self.recount_footprint(job);
-        let least_first =
-            BTreeSet::from_iter(added_bytes.into_iter().map(|(id, bytes)| (bytes, id)));
-        for (bytes, writer) in least_first {
-            let Err(why) = self.check_storage(tenant, bytes) else {
-                self.job_mut(job).unconfirmed_bytes += bytes;
-                self.recount_footprint(job);
-                continue;
-            };
-            refused.insert(writer);
-            if self.jobs.contains_key(&writer) && !self.awaits_garbage(tenant) {
-                self.step_ending(writer, &Event::Discard(Outcome::Broken(why.to_string())));
-            }
-        }
-        refused
-    }
-
     /// A running job's program and inputs are among its tenant's uploads.
     pub(super) fn storage_bytes(&self, tenant: TenantId) -> u64 {
-        let Footprint { stored_bytes, voided_bytes, .. } = self.footprints.of(tenant);
-        let excused = (voided_bytes + self.undelivered_bytes(tenant))
-            .min(self.storage_limit(tenant).unwrap_or(u64::MAX));
-        stored_bytes.saturating_add(self.uploads.bytes_of(tenant)).saturating_sub(excused)
+        self.storage.stored_bytes(
+            tenant,
+            self.storage_limit(tenant),
+            self.undelivered_bytes(tenant),
+        )
     }
 
     pub(super) fn storage_limit(&self, tenant: TenantId) -> Option<u64> {
         self.tenants.get(&tenant)?.max_storage_bytes
     }
 
+    /// What is neither stored nor granted.
+    pub(super) fn free_storage_bytes(&self, tenant: TenantId) -> u64 {
+        self.storage_limit(tenant)
+            .map_or(u64::MAX, |it| it.saturating_sub(self.taken_bytes(tenant)))
+    }
+
+    fn taken_bytes(&self, tenant: TenantId) -> u64 {
+        self.storage_bytes(tenant).saturating_add(self.storage.granted_bytes(tenant))
+    }
+
+    /// What a job that begins now is told that its tenant has left.
+    pub(super) fn storage_for_job(&self, tenant: TenantId) -> Option<u64> {
+        self.storage_limit(tenant).map(|it| it.saturating_sub(self.storage_bytes(tenant)))
+    }
+
     pub(super) fn check_storage(&self, tenant: TenantId, more_bytes: u64) -> Result<()> {
         let Some(limit) = self.storage_limit(tenant).filter(|_| more_bytes > 0) else {
             return Ok(());
         };
-        let used = self.storage_bytes(tenant);
+        let used = self.taken_bytes(tenant);
         if more_bytes <= limit.saturating_sub(used) {
             return Ok(());
         }
         let name = self.tenant_name(tenant);
         Err(Error::Refused(format!(
-            "tenant {name} stores {} of output and uploads, and {} more would pass its limit of \
+            "tenant {name} stores {} of output, files and uploads, and {} more would pass its limit of \
              {}; delete ended jobs with `tidewater rm`, or \
              raise it with `tidewater tenant set {name} --max-storage`",
             Size(used),
@@ -195,16 +194,12 @@ impl State {
     }
 
     fn record_bytes(&self, tenant: TenantId) -> u64 {
-        let Footprint { job_record_bytes, volume_record_bytes, .. } = self.footprints.of(tenant);
-        job_record_bytes
-            + volume_record_bytes
-            + self.stores.record_bytes(tenant)
-            + RECORD_BYTES * self.uploads.count_of(tenant)
+        self.storage.record_bytes(tenant) + self.stores.record_bytes(tenant)
     }
 
     /// A running job's write is judged by volumes alone, so that nothing that is submitted can fail it.
     pub(super) fn check_volume_records(&self, tenant: TenantId) -> Result<()> {
-        let used_by = |tenant| self.footprints.of(tenant).volume_record_bytes;
+        let used_by = |tenant| self.storage.footprint(tenant).volume_record_bytes;
         let limit = record_limit(self.tenants.keys().copied().map(used_by).sum());
         if used_by(tenant) < limit {
             return Ok(());

@@ -2,7 +2,7 @@
 
 use super::State;
 use crate::error::{Error, Result};
-use crate::records::{JobStores, Key, Publication};
+use crate::records::{JobStores, Key, Publication, PublishingNotice};
 use rand::seq::{IteratorRandom, SliceRandom};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
@@ -14,6 +14,8 @@ use tidewater_protocol::wire::control::Reply;
 
 /// Trouble that lasts is told again well within this.
 const TROUBLE_SHOWN_FOR: Duration = Duration::from_secs(6);
+/// A job that publishes is not said to be waiting until it has got no further for this long.
+const QUIET_PUBLISHING: Duration = Duration::from_secs(10);
 /// An array starts no task while so many of its tasks have yet to publish, since those hold no quota.
 const MOST_PUBLISHING_TASKS: usize = 128;
 /// How many nodes a call has to choose from.
@@ -25,6 +27,8 @@ pub(super) struct Stores {
     /// What each tenant's take of the catalog.
     sizes: BTreeMap<TenantId, u64>,
     pub publications: BTreeMap<JobId, Publication>,
+    /// When each job's publication last got further.
+    advanced_at: BTreeMap<JobId, Duration>,
     /// Each array's tasks, in the order in which they began to publish.
     pub publishers: BTreeMap<JobId, Vec<u32>>,
     /// Each array's tasks that have begun to publish, and have not ended.
@@ -119,9 +123,9 @@ impl State {
         Vec::from_iter(ended.copied()).into_iter().for_each(|job| self.stores.abandon(job));
     }
 
-    /// An upload of this file that `job` must wait for. A plain job replaces any file, so it minds only ended jobs'.
+    /// An upload of this file that `job` must wait for.
     pub fn rival_upload(&self, job: JobId, url: &Url) -> Option<RivalUpload> {
-        let (owner, ours) = self.stores_of(job)?;
+        let (_, ours) = self.stores_of(job)?;
         self.stores.publications.iter().filter(|it| *it.0 != job).find_map(
             |(&other, publication)| {
                 let upload = publication.uploads.get(url)?.clone();
@@ -131,15 +135,47 @@ impl State {
                 } else {
                     self.stores_of(other)?.1
                 };
-                let is_rival = (has_ended || owner != job) && theirs.may_meet(&ours, url);
+                let is_rival = theirs.may_meet(&ours, url);
                 is_rival.then_some(RivalUpload { job: other, upload, has_ended })
             },
         )
     }
 
-    /// Whether the job was admitted by a release that marked nothing that it published.
-    pub fn predates_marks(&self, job: JobId) -> bool {
-        self.jobs.get(&job).is_some_and(|it| it.submission.job.behaviour < Behaviour::V3)
+    /// Of the release that admitted the job.
+    pub fn behaviour_of(&self, job: JobId) -> Behaviour {
+        self.jobs.get(&job).map_or(Behaviour::V4, |it| it.submission.job.behaviour)
+    }
+
+    /// Those of the tenant that are on record, the latest first.
+    pub fn publishing_arrays(&self, tenant: TenantId) -> Vec<JobId> {
+        let arrays = self.jobs.iter().filter(|(_, it)| {
+            let job = &it.submission.job;
+            job.tenant == tenant && it.tasks.is_some() && job.spec.publishes
+        });
+        let mut arrays = Vec::from_iter(arrays.map(|(&id, it)| (it.submission.serial, id)));
+        arrays.sort_unstable();
+        arrays.into_iter().rev().map(|it| it.1).collect()
+    }
+
+    pub fn has_index(&self, array: JobId, index: u32) -> bool {
+        let array = self.jobs.get(&array).and_then(|it| it.submission.terms.array.as_ref());
+        array.is_some_and(|it| it.position(index).is_some())
+    }
+
+    pub fn is_publishing(&self, task: JobRef) -> bool {
+        self.runner(task).is_some_and(|job| self.has_unpublished_files(job))
+    }
+
+    pub fn has_told(&self, job: JobId, kind: PublishingNotice) -> bool {
+        let owner = self.stores_of(job).map(|it| &self.jobs[&it.0]);
+        owner.is_some_and(|it| it.history.publishing_notices.contains_key(&kind))
+    }
+
+    /// An array keeps the first of each kind, for all its tasks.
+    pub fn tell_of_publishing(&mut self, job: JobId, kind: PublishingNotice, text: String) {
+        if let Some((owner, _)) = self.stores_of(job) {
+            self.change_history(owner, |it| _ = it.publishing_notices.entry(kind).or_insert(text));
+        }
     }
 
     /// Holds the tenant's jobs to its `new` list. One that has ended may still close its uploads.
@@ -161,6 +197,7 @@ impl State {
 
     pub fn drop_stores(&mut self, job: JobId) {
         self.stores.abandoned.remove(&job);
+        self.stores.advanced_at.remove(&job);
         if self.stores.publications.remove(&job).is_some() {
             self.writes.delete(Key::Publication(job));
         }
@@ -184,6 +221,9 @@ impl State {
 
     /// Why a queued job that could otherwise start, or an array's next task, has to wait.
     pub(super) fn wait_for_stores(&self, job: JobId) -> Option<String> {
+        if self.lacks_earlier_files(job) {
+            return Some("the files of the jobs before it are being listed".into());
+        }
         let publishing = self.stores.publishing_tasks.get(&job).map_or(0, BTreeSet::len);
         let why = match self.is_set_aside_for_listing(job) {
             true => "its inputs are being listed",
@@ -202,13 +242,13 @@ impl State {
         if let Some(error) = self.listings.errors.get(&owner) {
             self.on_store_error(job, error.clone());
         }
-        // 8d25f939 started jobs before it had listed their inputs.
+        // 0.2.0 started jobs before it had listed their inputs.
         self.list_inputs(owner);
         Ok(Reply::RemoteInputs(stores.current_access(), stores.listed.clone().ok_or_else(not_yet)?))
     }
 
     pub fn check_session(&self, sender: &str) -> Result<()> {
-        let seat = self.node_names.get(sender).and_then(|id| self.nodes.get(id)?.seat());
+        let seat = self.members.named(sender).ok().and_then(|node| node.seat());
         seat.map(drop).ok_or_else(|| Error::Unavailable(format!("{sender} has no session")))
     }
 
@@ -225,6 +265,11 @@ impl State {
     pub(super) fn has_unpublished_files(&self, job: JobId) -> bool {
         self.stores_of(job).is_some_and(|(_, stores)| stores.output.is_some())
             && self.stores.publications.get(&job).is_none_or(|it| !it.is_complete)
+    }
+
+    pub(super) fn is_publishing_apace(&self, job: JobId) -> bool {
+        self.has_unpublished_files(job)
+            && self.stores.advanced_at.get(&job).is_some_and(|&at| self.now < at + QUIET_PUBLISHING)
     }
 
     fn publishing_of(&self, job: JobId) -> StoreWork {
@@ -265,6 +310,7 @@ impl State {
         if self.uses_stores(job) || self.stores.abandoned.contains(&job) {
             self.writes.put(Key::Publication(job), &changed);
             self.stores.publications.insert(job, changed.clone());
+            self.stores.advanced_at.insert(job, self.now);
         }
         changed
     }
@@ -306,15 +352,15 @@ impl State {
 
     /// Some of those that are up, in a random order but for those that drain, which come last.
     pub fn nodes_for_stores(&self) -> Vec<String> {
-        let up = self.nodes.values().filter(|node| node.seat().is_some());
+        let up = self.members.nodes().filter(|node| node.seat().is_some());
         let mut nodes = up.choose_multiple(&mut rand::rng(), SAMPLED_NODES);
         nodes.shuffle(&mut rand::rng());
         nodes.sort_by_key(|node| !node.is_usable());
-        nodes.into_iter().map(|node| node.member.spec.contact()).collect()
+        nodes.into_iter().map(|node| node.member().spec.contact()).collect()
     }
 
     pub fn has_one_node(&self) -> bool {
-        self.nodes.len() == 1
+        self.members.nodes().len() == 1
     }
 
     /// Says whether the job still needs its store.

@@ -31,6 +31,7 @@ impl State {
                 task: self.reference(job).and_then(|it| it.task),
                 id: id.0,
                 rank: id.rank(),
+                cpus: self.jobs[&job].submission.job.spec.cpus,
                 node,
                 state,
                 moves: entry.moves,
@@ -45,13 +46,14 @@ impl State {
 
     /// By name, with numbers in their natural order.
     pub fn nodes(&self, scope: Scope) -> Vec<NodeInfo> {
-        let mut nodes = Vec::from_iter(self.nodes.values().map(|node| self.node_info(node, scope)));
+        let mut nodes =
+            Vec::from_iter(self.members.nodes().map(|node| self.node_info(node, scope)));
         nodes.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
         nodes
     }
 
     pub fn node_id(&self, name: &str) -> Result<NodeId> {
-        Ok(self.node_named(name)?.member.id)
+        Ok(self.members.named(name)?.id())
     }
 
     pub fn shares(&self, scope: Scope) -> Vec<ShareInfo> {
@@ -66,6 +68,7 @@ impl State {
             weight: share.weight,
             entitled_cpus: share.entitled_cpus,
             used_cpus: share.used_cpus,
+            thread_time: self.thread_times.of_tenant(self.now, share.tenant),
         });
         shares.collect()
     }
@@ -87,13 +90,13 @@ impl State {
     /// Its state, and how many living threads it owns.
     pub(super) fn standing(&self, node: &Node) -> (NodeState, u64) {
         let threads = node.seat().map_or(0, |seat| self.directory.living_owned_by(seat));
-        let state = match (node.member.session, node.member.draining) {
+        let state = match (node.member().session, node.member().draining) {
             (None, _) => NodeState::Down,
             (_, false) => NodeState::Up,
             (_, true)
                 if threads > 0
-                    || node.report.transfers.outgoing_lanes > 0
-                    || self.has_copies_to_move(node.member.id) =>
+                    || node.report().transfers.outgoing_lanes > 0
+                    || self.has_copies_to_move(node.id()) =>
             {
                 NodeState::Draining
             }
@@ -103,7 +106,7 @@ impl State {
     }
 
     fn node_info(&self, node: &Node, scope: Scope) -> NodeInfo {
-        let (spec, report) = (&node.member.spec, &node.report);
+        let (spec, report) = (&node.member().spec, node.report());
         let (state, threads) = self.standing(node);
         let jobs = report.jobs.iter().filter(|load| self.can_see(scope, load.job));
         let by_tenant = |times: &[(TenantId, Duration)]| {
@@ -116,7 +119,7 @@ impl State {
             pid: spec.pid,
             threads,
             memory_bytes: report.memory.used_bytes,
-            exposed_threads: node.report.replicas.exposed_threads,
+            exposed_threads: node.report().replicas.exposed_threads,
             unloaded_bytes: report.transfers.unloaded_bytes,
             memory_capacity_bytes: spec.memory_bytes,
             cpus: spec.cpus,
@@ -124,8 +127,8 @@ impl State {
             machine: spec.machine.clone(),
             rack: spec.rack.clone(),
             link_bits_per_s: spec.link_bits_per_s.or(report.transfers.link_bits_per_s),
-            session: node.member.session.map(|session| session.0),
-            reported_at: node.reported_at,
+            session: node.member().session.map(|session| session.0),
+            reported_at: node.reported_at(),
             jobs: jobs.map(|load| self.node_job(load)).collect(),
             cpu_s: by_tenant(&report.cpu.used),
             spun_s: by_tenant(&report.cpu.spun),

@@ -96,8 +96,8 @@ impl State {
     /// Whether its only sound copies are on draining nodes. One that has failed to be copied holds up no other.
     fn needs_rescue(&self, id: VolumeId) -> bool {
         let replicas = self.volumes.get(id).map_or(&[][..], |it| &it.replicas);
-        replicas.iter().any(|it| self.roster.is_readable(it))
-            && !replicas.iter().any(|it| self.roster.counts(it))
+        replicas.iter().any(|it| self.members.roster().is_readable(it))
+            && !replicas.iter().any(|it| self.members.roster().counts(it))
             && !self.volume_upkeep.failures.contains_key(&id)
     }
 
@@ -129,8 +129,9 @@ impl State {
 
     fn needs_spares(&self, volume: &Volume) -> bool {
         // A lease that this leader has only inherited proves nothing.
-        let is_there =
-            |it: &Holder| self.roster.is_readable(it) && self.nodes[&it.node].reports > 0;
+        let is_there = |it: &Holder| {
+            self.members.roster().is_readable(it) && self.members[it.node].reports() > 0
+        };
         !(volume.chunks.is_empty()
             || volume.lost.is_empty() && volume.replicas.iter().all(is_there))
     }
@@ -154,22 +155,28 @@ impl State {
     fn begin_volume_repair(&mut self, id: VolumeId) -> Option<PendingVolumeRepair> {
         let (volume, failure) = (self.volumes.get(id)?, self.volume_upkeep.failures.get(&id));
         let (repairers, retry_at) = (self.volumes.repairers(), failure.map(|it| it.retry_at));
-        if repairers.contains_key(&id) || Some(self.now) < retry_at.max(Some(self.gather_until)) {
+        if repairers.contains_key(&id)
+            || Some(self.now) < retry_at
+            || self.members.is_gathering(self.now)
+        {
             return None;
         }
         let spares = self.volume_upkeep.spares.get(&id).into_iter().flatten().copied();
-        let spares = spares.filter(|&it| !volume.is_on(it) && self.roster.live(it).is_some());
+        let spares =
+            spares.filter(|&it| !volume.is_on(it) && self.members.roster().live(it).is_some());
         let (lot, failed) = (volume.writer.lot(id), failure.map_or(&[][..], |it| &it.nodes));
-        let repair = match volume.replicas.iter().any(|it| self.roster.live(it.node).is_some()) {
-            true => self.roster.choose_repair(lot, &volume.replicas, failed),
-            false => {
-                let unchecked = Holder { node: spares.clone().next()?, disk: 0, boot: 0 };
-                self.roster.choose_repair(lot, &[unchecked], failed)
-            }
-        };
+        let repair =
+            match volume.replicas.iter().any(|it| self.members.roster().live(it.node).is_some()) {
+                true => self.members.roster().choose_repair(lot, &volume.replicas, failed),
+                false => {
+                    let unchecked = Holder { node: spares.clone().next()?, disk: 0, boot: 0 };
+                    self.members.roster().choose_repair(lot, &[unchecked], failed)
+                }
+            };
         let is_search_due =
             !volume.lost.is_empty() && failure.is_none_or(|it| self.now >= it.search_at);
-        let searcher = volume.replicas.iter().find(|it| is_search_due && self.roster.counts(it));
+        let searcher =
+            volume.replicas.iter().find(|it| is_search_due && self.members.roster().counts(it));
         let (target, kept) = repair.or(searcher.map(|it| (*it, None)))?;
         if repairers.values().filter(|it| **it == target.node).count() >= REPAIRS_PER_NODE {
             return None;
@@ -211,8 +218,8 @@ impl State {
             return self.volumes.end_repair(id, None, None);
         };
         let replicas = &self.volumes.get(id).expect("it was just judged").replicas;
-        let kept = self.roster.keep_beside(target, replicas, |it| Some(*it) == kept);
-        let is_made = !is_search && self.roster.may_replace(replicas, target, kept);
+        let kept = self.members.roster().keep_beside(target, replicas, |it| Some(*it) == kept);
+        let is_made = !is_search && self.members.roster().may_replace(replicas, target, kept);
         self.volumes.end_repair(id, is_made.then_some(target), kept.map(|it| it.node));
         self.volume_upkeep.failures.remove(&id);
         if is_made || is_search {
@@ -285,7 +292,7 @@ impl State {
         let judge = |volume: &Volume| {
             let is_safe = volume.chunks.is_empty()
                 || volume.is_all_lost()
-                || self.roster.any_may_go(&volume.replicas)
+                || self.members.roster().any_may_go(&volume.replicas)
                     && !silent.iter().any(|&node| volume.is_on(node));
             [
                 (!is_safe).then_some(Standing::AtRisk),

@@ -8,9 +8,8 @@ use std::collections::BTreeSet;
 use tidewater_model::units::Size;
 use tidewater_model::{JobId, JobRef, NodeId, ThreadKey};
 use tidewater_protocol::chunks::{
-    ChunkId, Copies, LOST, NoRoom, Volume, VolumeId, VolumeName, Writer, reserved_bytes,
+    ChunkId, Copies, LOST, NoRoom, Volume, VolumeId, VolumeName, Writer,
 };
-use tidewater_protocol::directory::ReservedStorage;
 use tidewater_protocol::ending::Obstacle;
 use tidewater_protocol::entry::Holder;
 use tidewater_protocol::wire::chunks::{VolumeOp, VolumeQuestion, VolumeReply};
@@ -55,40 +54,23 @@ impl State {
         let over_quota = |why: Error| NoRoom::Quota(why.to_string());
         Ok(match op {
             VolumeOp::Open { bytes, full, failed } => {
-                self.check_storage(tenant, *bytes).map_err(over_quota)?;
+                self.check_room_for_chunks(writer, *bytes).map_err(over_quota)?;
                 self.check_volume_records(tenant).map_err(over_quota)?;
                 let replicas = self.place_volume(node, writer, full, failed)?;
                 replicas.map_or(VolumeReply::Later, |it| self.open_volume(writer, it))
             }
-            VolumeOp::Commit { first, lens, unstored_bytes } => {
-                self.garbage.note_write(writer);
+            VolumeOp::Commit { first, lens } => {
+                self.storage.note_write(writer);
                 let bytes = lens.iter().copied().map(u64::from).sum();
-                self.make_room_for_chunks(writer, bytes, *unstored_bytes).map_err(over_quota)?;
-                self.outdate_sweep(tenant);
-                match self.volumes.commit(writer, *first, lens) {
-                    true => VolumeReply::Done,
-                    false => VolumeReply::Closed,
-                }
+                self.check_room_for_chunks(writer, bytes).map_err(over_quota)?;
+                self.storage.outdate_sweep(self.now, tenant);
+                let is_listed = self.volumes.commit(writer, *first, lens);
+                self.recount_chunks(writer);
+                if is_listed { VolumeReply::Done } else { VolumeReply::Closed }
             }
-            &VolumeOp::FindRoom { wanted_bytes, replaced_bytes } => {
-                let limit = self.storage_limit(tenant).unwrap_or(u64::MAX);
-                let taken_bytes =
-                    self.reserved_by_others(writer).saturating_add(self.storage_bytes(tenant));
-                let free_bytes = limit.saturating_sub(taken_bytes.saturating_sub(replaced_bytes));
-                if wanted_bytes <= free_bytes {
-                    let for_results = reserved_bytes(wanted_bytes, free_bytes);
-                    self.reserve_storage(writer, |it| ReservedStorage { for_results, ..it });
-                }
-                match free_bytes < wanted_bytes && self.awaits_garbage(tenant) {
-                    true => VolumeReply::Sweeping,
-                    false => VolumeReply::Room { free_bytes },
-                }
-            }
+            &VolumeOp::FindRoom(request) => self.find_room(writer, request),
             &VolumeOp::ReturnRoom { kept_bytes } => {
-                self.reserve_storage(writer, |it| it.map(|bytes| bytes.min(kept_bytes)));
-                if self.volumes.may_have_garbage(writer) {
-                    self.outdate_sweep(tenant);
-                }
+                self.return_room(writer, kept_bytes);
                 VolumeReply::Done
             }
             VolumeOp::DescribeCut => VolumeReply::Cut {
@@ -98,11 +80,12 @@ impl State {
             VolumeOp::Release(needed) => {
                 if self.directory.entry(key).is_some_and(|entry| entry.may_release_chunks()) {
                     self.volumes.release(writer, needed);
+                    self.recount_chunks(writer);
                 }
                 VolumeReply::Done
             }
             VolumeOp::Swept(number) => {
-                self.garbage.note_swept(tenant, writer, *number);
+                self.storage.note_swept(tenant, writer, *number);
                 VolumeReply::Done
             }
             VolumeOp::Locate(id) => {
@@ -112,46 +95,8 @@ impl State {
         })
     }
 
-    /// Chunks leave room for what their tenant's threads have written to memory, so that it can be delivered.
-    fn make_room_for_chunks(
-        &mut self,
-        writer: Writer,
-        bytes: u64,
-        unstored_bytes: u64,
-    ) -> Result<()> {
-        let tenant = self.tenant_of(writer.job);
-        self.reserve_storage(writer, |it| ReservedStorage {
-            for_results: if unstored_bytes > 0 { 0 } else { it.for_results },
-            for_chunks: unstored_bytes,
-        });
-        let own = self.directory.entry(writer.key).map_or(0, |it| it.reserved_storage_bytes());
-        self.check_storage(
-            tenant,
-            bytes.saturating_add(own).saturating_add(self.reserved_by_others(writer)),
-        )
-    }
-
-    /// A tenant with no limit needs nothing kept.
-    pub(super) fn reserve_storage(
-        &mut self,
-        writer: Writer,
-        change: impl FnOnce(ReservedStorage) -> ReservedStorage,
-    ) {
-        let has_limit = self.storage_limit(self.tenant_of(writer.job)).is_some();
-        self.directory.reserve_storage(writer.key, |it| {
-            if has_limit { change(it) } else { ReservedStorage::default() }
-        });
-        self.absorb_directory();
-    }
-
-    /// By the other threads of its tenant.
-    fn reserved_by_others(&self, writer: Writer) -> u64 {
-        let tenant = self.tenant_of(writer.job);
-        self.directory.storage_reserved_beside(writer.key, |job| self.tenant_of(job) == tenant)
-    }
-
     fn parts_of(&self, job: JobId) -> impl Iterator<Item = &JobLoad> {
-        self.nodes.values().flat_map(|node| &node.report.jobs).filter(move |it| it.job == job)
+        self.members.nodes().flat_map(|node| &node.report().jobs).filter(move |it| it.job == job)
     }
 
     /// A disk holds its own node's ranks, and about as many of another's.
@@ -178,16 +123,17 @@ impl State {
         let has_room = |node| !full.contains(&node);
         let lot = writer.lot(self.last_ids.volume);
         // The drain of the writer's own node cannot have ended, and will wait for this volume.
-        let is_watched = |it: &Holder| it.node == node || !self.roster.is_draining(it.node);
+        let is_watched =
+            |it: &Holder| it.node == node || !self.members.roster().is_draining(it.node);
         let choose = |usable: &dyn Fn(NodeId) -> bool| {
-            let chosen = self.roster.choose(lot, node, &[], None, &[], usable);
+            let chosen = self.members.roster().choose(lot, node, &[], None, &[], usable);
             chosen.filter(|it| it.iter().any(is_watched))
         };
         let chosen =
             choose(&|node| has_room(node) && !failed.contains(&node)).or_else(|| choose(&has_room));
         if chosen.is_some()
             || full.is_empty()
-            || self.roster.obstacle(has_room) != Some(Obstacle::Permanent)
+            || self.members.roster().obstacle(has_room) != Some(Obstacle::Permanent)
         {
             return Ok(chosen);
         }
@@ -211,7 +157,7 @@ impl State {
     }
 
     pub(super) fn copies(&self, volume: &Volume) -> Copies {
-        let known = volume.replicas.iter().filter(|it| self.nodes.contains_key(&it.node));
+        let known = volume.replicas.iter().filter(|it| self.members.get(it.node).is_some());
         let replicas = known.map(|it| (it.node, self.contact_of(it.node))).collect();
         Copies { name: volume.name, replicas }
     }

@@ -28,6 +28,8 @@ use tidewater_storage::{BlobWriter, Blobs, folder};
 /// A file that nobody has wanted for this many sweeps is garbage: half an hour or more. It is
 /// counted in sweeps so that no pause, and no one stale leader, can make a wanted file look old.
 pub(super) const GARBAGE_AFTER_SWEEPS: u64 = 360;
+/// The same for an upload whose job has been removed. It may just have been sent again.
+const FREED_AFTER_SWEEPS: u64 = 2;
 /// Output that was found here, and that nobody has asked for since, is kept for two weeks more, which is as
 /// long as any is. The catalog that overlooks it may be an old copy, and the right one may come back.
 const UNKNOWN_OUTPUT_SWEEPS: u64 = 14 * 48 * GARBAGE_AFTER_SWEEPS;
@@ -78,6 +80,7 @@ pub struct Slot {
 pub struct Upload<'a> {
     disk: &'a Disk,
     writer: BlobWriter,
+    written_bytes: u64,
 }
 
 impl Upload<'_> {
@@ -88,8 +91,8 @@ impl Upload<'_> {
 
 impl Write for Upload<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.disk.check_room(bytes.len() as u64)?;
-        self.writer.write(bytes)
+        self.disk.check_room_for_upload(self.written_bytes, bytes.len() as u64)?;
+        self.writer.write(bytes).inspect(|&len| self.written_bytes += len as u64)
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -164,7 +167,7 @@ impl Disk {
     }
 
     pub fn upload(&self, digest: Digest) -> io::Result<Upload<'_>> {
-        Ok(Upload { disk: self, writer: self.blobs.writer(digest)? })
+        Ok(Upload { disk: self, writer: self.blobs.writer(digest)?, written_bytes: 0 })
     }
 
     /// The blob's size, if it is here and matches its digest.
@@ -205,6 +208,14 @@ impl Disk {
     /// Fails if so many more bytes would eat into the reserve.
     pub fn check_room(&self, bytes: u64) -> io::Result<()> {
         self.check_room_leaving(bytes, |reserve| reserve)
+    }
+
+    /// Every job uploads its view, so a small upload may use a quarter of the reserve.
+    pub fn check_room_for_upload(&self, written_bytes: u64, more_bytes: u64) -> io::Result<()> {
+        match written_bytes.saturating_add(more_bytes) > SMALL_OUTPUT_BYTES {
+            true => self.check_room(more_bytes),
+            false => self.check_room_leaving(more_bytes, |reserve| reserve - reserve / 4),
+        }
     }
 
     fn check_room_leaving(&self, bytes: u64, part: fn(u64) -> u64) -> io::Result<()> {
@@ -314,8 +325,8 @@ impl Disk {
         folder::remove(&self.path(id))
     }
 
-    /// Ends a sweep, and removes what has not been wanted for many.
-    pub fn collect_garbage(&self) -> io::Result<()> {
+    /// Ends a sweep, and removes what has not been wanted for many. `freed` is sorted, and its files need only a few.
+    pub fn collect_garbage(&self, freed: &[Digest]) -> io::Result<()> {
         let mut names = Vec::from_iter(self.blobs.list()?.into_iter().map(Name::Blob));
         for file in fs::read_dir(&self.output_dir)? {
             let id = u64::from_str_radix(&file?.file_name().to_string_lossy(), 16);
@@ -334,8 +345,10 @@ impl Disk {
             let grace = if matches!(name, Name::Output(_)) { UNKNOWN_OUTPUT_SWEEPS } else { 0 };
             files.entry(name).or_insert_with(|| (Arc::default(), sweep + grace));
         }
-        let mut garbage = files.extract_if(.., |_, (slot, wanted)| {
-            *wanted + GARBAGE_AFTER_SWEEPS <= sweep && Arc::strong_count(slot) == 1
+        let mut garbage = files.extract_if(.., |name, (slot, wanted)| {
+            let is_freed = matches!(name, Name::Blob(it) if freed.binary_search(it).is_ok());
+            let sweeps = if is_freed { FREED_AFTER_SWEEPS } else { GARBAGE_AFTER_SWEEPS };
+            *wanted + sweeps <= sweep && Arc::strong_count(slot) == 1
         });
         garbage.try_for_each(|(name, _)| match name {
             Name::Blob(digest) => self.blobs.remove(digest),

@@ -29,6 +29,9 @@ pub struct Draft {
     is_stored: bool,
 }
 
+/// A draft lasts while this is held, though no request is writing it.
+pub struct KeptDraft(Arc<Mutex<Draft>>);
+
 /// One upload's way into a draft. It leaves the disk's reserve alone.
 pub struct DraftWriter<'a> {
     store: &'a Store,
@@ -40,20 +43,42 @@ pub struct DraftWriter<'a> {
 }
 
 impl Store {
-    pub fn draft_writer(&self, key: DraftKey) -> DraftWriter<'_> {
+    /// For the file's bytes from `offset` on.
+    pub fn draft_writer(&self, key: DraftKey, offset: u64) -> DraftWriter<'_> {
+        DraftWriter { store: self, key, draft: self.keep_draft(key).0, offset, was_behind: false }
+    }
+
+    pub fn keep_draft(&self, key: DraftKey) -> KeptDraft {
         let mut drafts = self.drafts.lock();
         drafts.retain(|_, draft| draft.strong_count() > 0);
         let draft = drafts.get(&key).and_then(Weak::upgrade).unwrap_or_default();
         drafts.insert(key, Arc::downgrade(&draft));
-        DraftWriter { store: self, key, draft, offset: 0, was_behind: false }
+        KeptDraft(draft)
+    }
+}
+
+impl KeptDraft {
+    pub fn is_in_use(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+
+    pub fn len(&self) -> u64 {
+        self.0.lock().len
     }
 }
 
 impl DraftWriter<'_> {
+    pub fn offset(&self) -> u64 {
+        self.offset
+    }
+
     pub fn finish(self) -> io::Result<()> {
         let mut draft = self.draft.lock();
         if draft.is_stored {
             return Ok(());
+        }
+        if draft.len < self.offset {
+            return Err(spoilt());
         }
         let is_all_its_own = !self.was_behind && draft.len == self.offset;
         self.take_writer(&mut draft)?.finish().map_err(|error| match error.kind() {
@@ -77,7 +102,7 @@ impl Write for DraftWriter<'_> {
         self.was_behind |= draft.len > self.offset;
         if !draft.is_stored && end > draft.len {
             let new = &bytes[draft.len.checked_sub(self.offset).ok_or_else(spoilt)? as usize..];
-            self.store.disk.check_room(new.len() as u64)?;
+            self.store.disk.check_room_for_upload(draft.len, new.len() as u64)?;
             let mut writer = self.take_writer(&mut draft)?;
             writer.write_all(new)?;
             (draft.writer, draft.len) = (Some(writer), end);

@@ -18,7 +18,7 @@ mod tails;
 mod tests;
 
 pub use disk::Upload;
-pub use drafts::DraftKey;
+pub use drafts::{DraftKey, KeptDraft};
 pub use survey::{Standing, Survey};
 
 use crate::identity::Identity;
@@ -91,7 +91,7 @@ pub enum Request {
     /// Answer once you hold this. `source` has it.
     Hold { item: Item, source: String },
     /// These are all that is needed: fetch what you lack, and let the rest age.
-    Sweep { items: Vec<Item>, source: String },
+    Sweep { items: Vec<Item>, freed: Vec<Digest>, source: String },
     /// The next piece of this. At the end of a blob it is empty.
     Read { item: Item, from: u64 },
     /// Say at once which of these you hold. The bytes of the reply are a `survey::Inventory`.
@@ -265,14 +265,14 @@ impl Store {
     }
 
     /// Brings one controller, or with `None` this one, up to date with all that is needed.
-    pub async fn sweep(&self, controller: Option<&str>, items: Vec<Item>) {
+    pub async fn sweep(&self, controller: Option<&str>, items: Vec<Item>, freed: Vec<Digest>) {
         match controller {
             Some(other) => {
-                let sweep = Request::Sweep { items, source: self.address.clone() };
+                let sweep = Request::Sweep { items, freed, source: self.address.clone() };
                 // One that is down is swept when it returns, and one that fails says why itself.
                 _ = self.ask(other, sweep, COPY_PATIENCE).await;
             }
-            None => self.sweep_here(&items, None).await,
+            None => self.sweep_here(&items, &freed, None).await,
         }
     }
 
@@ -302,8 +302,8 @@ impl Store {
             Request::Hold { item, source } => {
                 self.hold_from(item, Some(&source)).await.map(|()| Bytes::new())
             }
-            Request::Sweep { items, source } => {
-                self.sweep_here(&items, Some(&source)).await;
+            Request::Sweep { items, freed, source } => {
+                self.sweep_here(&items, &freed, Some(&source)).await;
                 Ok(Bytes::new())
             }
             Request::Read { item, from } => block_in_place(|| self.piece(item, from)),
@@ -328,12 +328,12 @@ impl Store {
         })
     }
 
-    async fn sweep_here(&self, items: &[Item], source: Option<&str>) {
+    async fn sweep_here(&self, items: &[Item], freed: &[Digest], source: Option<&str>) {
         let mut troubles = Vec::new();
         for &item in items {
             troubles.extend(self.hold_from(item, source).await.err());
         }
-        troubles.extend(block_in_place(|| self.disk.collect_garbage()).err());
+        troubles.extend(block_in_place(|| self.disk.collect_garbage(freed)).err());
         troubles.extend(block_in_place(|| self.disk.scrub()).err());
         let caught_up = troubles.iter().all(|trouble| trouble.kind() == ErrorKind::NotFound);
         self.caught_up.store(caught_up, Relaxed);

@@ -32,7 +32,7 @@ impl Store {
     pub fn expect(&self, bytes: u64) -> Arrival<'_> {
         let (bytes, all_bytes) = (bytes.min(LARGEST_UPLOAD_BYTES), &self.arriving_bytes);
         let together = all_bytes.fetch_add(bytes, Relaxed).saturating_add(bytes);
-        let lacked_bytes = self.disk.check_room(bytes).is_err().then_some(together);
+        let lacked_bytes = self.disk.check_room_for_upload(0, bytes).is_err().then_some(together);
         Arrival { bytes, all_bytes, lacked_bytes }
     }
 

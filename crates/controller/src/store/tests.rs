@@ -105,7 +105,7 @@ async fn an_old_copy_is_not_served_while_the_holders_of_the_rest_are_down() {
 async fn a_rotten_copy_is_mended_and_never_passed_on() {
     let [a, b, c] = three_peers().await;
     let segment = append(&a.store, EMPTY, &[b"first ", b"second"]);
-    a.store.sweep(Some(&b.store.address), vec![Item::Output(segment)]).await;
+    a.store.sweep(Some(&b.store.address), vec![Item::Output(segment)], Vec::new()).await;
     let mut file = fs::read(a.store.disk.path(segment.id)).unwrap();
     *file.last_mut().unwrap() ^= 1;
     fs::write(a.store.disk.path(segment.id), file).unwrap();
@@ -133,7 +133,7 @@ async fn only_what_nobody_has_wanted_for_many_sweeps_is_removed() {
     let orphan = append(&store, EMPTY, &[b"never confirmed"]);
     for _ in 0..=GARBAGE_AFTER_SWEEPS {
         assert!(store.has_blob(unwanted));
-        store.sweep(None, vec![Item::Blob(wanted)]).await;
+        store.sweep(None, vec![Item::Blob(wanted)], Vec::new()).await;
     }
     assert!(store.has_blob(wanted) && !store.has_blob(unwanted));
     assert!(!store.disk.path(orphan.id).exists());
@@ -144,7 +144,7 @@ async fn output_that_an_old_catalog_has_never_named_is_not_garbage() {
     let [Peer { store, _dir, .. }, ..] = three_peers().await;
     fs::write(store.disk.path(EMPTY.id), b"from before this process started").unwrap();
     for _ in 0..=2 * GARBAGE_AFTER_SWEEPS {
-        store.sweep(None, Vec::new()).await;
+        store.sweep(None, Vec::new(), Vec::new()).await;
     }
     assert!(store.disk.path(EMPTY.id).exists());
 }
@@ -174,7 +174,9 @@ async fn an_item_is_lost_only_once_every_controller_has_said_that_it_lacks_it() 
 async fn rot_in_a_copy_that_nobody_reads_is_found_and_mended() {
     let [a, b, _] = three_peers().await;
     let segment = append(&a.store, EMPTY, &[b"first ", b"second"]);
-    let sweep = async || a.store.sweep(Some(&b.store.address), vec![Item::Output(segment)]).await;
+    let sweep = async || {
+        a.store.sweep(Some(&b.store.address), vec![Item::Output(segment)], Vec::new()).await
+    };
     sweep().await;
     let path = b.store.disk.path(segment.id);
     let sound = fs::read(&path).unwrap();
@@ -224,7 +226,7 @@ fn draft_of(bytes: &[u8]) -> DraftKey {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_fast_upload_overtakes_a_slow_one_and_one_that_broke_off_in_a_single_file() {
     let ([peer, ..], key) = (three_peers().await, draft_of(b"abcdef"));
-    let [mut slow, mut broken, mut fast] = [key; 3].map(|key| peer.store.draft_writer(key));
+    let [mut slow, mut broken, mut fast] = [key; 3].map(|key| peer.store.draft_writer(key, 0));
     slow.write_all(b"ab").unwrap();
     broken.write_all(b"abc").unwrap();
     drop(broken);
@@ -242,7 +244,7 @@ async fn a_fast_upload_overtakes_a_slow_one_and_one_that_broke_off_in_a_single_f
 #[tokio::test(flavor = "multi_thread")]
 async fn an_upload_is_not_blamed_for_anothers_wrong_bytes_and_can_be_repeated() {
     let ([peer, ..], key) = (three_peers().await, draft_of(b"abcdef"));
-    let [mut wrong, mut right, mut again] = [key; 3].map(|key| peer.store.draft_writer(key));
+    let [mut wrong, mut right, mut again] = [key; 3].map(|key| peer.store.draft_writer(key, 0));
     wrong.write_all(b"xy").unwrap();
     right.write_all(b"abcdef").unwrap();
     assert_eq!(right.finish().unwrap_err().kind(), io::ErrorKind::Other);

@@ -1,4 +1,4 @@
-//! Lets one task at a time look who has a name in a store, and then publish under it.
+//! Lets one job at a time look what has a name in a store, and then publish under it.
 //!
 //! A claim lasts only as long as its leader. From then on the catalog's record of the open upload stands for it.
 
@@ -16,18 +16,10 @@ pub struct Claims {
 pub struct Claim<'a>(&'a Claims, String);
 
 impl Claims {
-    /// Both are claimed, since only the URL is sure to be the same on all nodes. It comes first, so none can deadlock.
-    pub async fn take(&self, access: &Access, url: &Url, origin: Option<String>) -> Vec<Claim<'_>> {
+    pub async fn take(&self, access: &Access, url: &Url) -> Claim<'_> {
         // Tenants may share a store, and a folder may ignore case.
         let store = access.store_of(url).map(|it| it.to_string()).unwrap_or_default();
-        let mut claims = Vec::new();
-        for name in [format!("{store} {url}")].into_iter().chain(origin) {
-            claims.push(self.take_one(name.to_lowercase()).await);
-        }
-        claims
-    }
-
-    async fn take_one(&self, name: String) -> Claim<'_> {
+        let name = format!("{store} {url}").to_lowercase();
         loop {
             let released = self.released.notified();
             if self.held.lock().insert(name.clone()) {

@@ -2,13 +2,14 @@
 //!
 //! Invariant: one node's failure is never taken for the store's, while there is another node to ask.
 
+use super::claims::Claim;
 use super::lanes::Lane;
 use crate::leader::Leader;
 use crate::records::JobStores;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::objects::{Maker, StoreError, Url, Writer};
+use tidewater_model::objects::{Found, StoreError, Url, Writer};
 use tidewater_protocol::wire::peer::{Reply, Request};
 use tidewater_protocol::wire::stores::{StoreCall, StoreOp, StoreReply};
 use tokio::time::{Instant, timeout};
@@ -68,6 +69,10 @@ impl<'a> StoreClient<'a> {
         self.leader.stores.lanes.of(self.stores.tenant, &self.stores.access, url)
     }
 
+    pub(super) async fn claim_name(&self, url: &Url) -> Claim<'_> {
+        self.leader.stores.claims.take(&self.stores.access, url).await
+    }
+
     /// In a random order.
     pub(super) fn nodes(&self) -> Vec<String> {
         self.leader.decide_at_once(|state| state.nodes_for_stores())
@@ -104,7 +109,7 @@ impl<'a> StoreClient<'a> {
         let (mut hidden, mut unmounted) = (0, None);
         for node in nodes.into_iter().take(if is_shared { usize::MAX } else { MOST_OPINIONS }) {
             let error = match self.ask(&node, url, op).await {
-                Some(Ok(StoreReply::Maker(Maker::Hidden))) => {
+                Some(Ok(StoreReply::Found(Found::Hidden))) => {
                     hidden += 1;
                     continue;
                 }
@@ -137,7 +142,7 @@ impl<'a> StoreClient<'a> {
             }
         }
         if silence.is_none() && hidden > usize::from(fault.is_some()) {
-            return Ok(StoreReply::Maker(Maker::Hidden));
+            return Ok(StoreReply::Found(Found::Hidden));
         }
         let fault = fault.or(unmounted);
         let is_agreed = silence.is_none() && (refusals.len() > 1 || fault.is_none());

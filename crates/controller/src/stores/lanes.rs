@@ -11,8 +11,9 @@ use tokio::sync::Semaphore;
 
 const CALLS_AT_ONCE: usize = 64;
 const LISTINGS_AT_ONCE: usize = 4;
-/// A larger part counts for more.
-pub const PARTS_AT_ONCE: usize = 16;
+pub const PARTS_AT_ONCE: usize = 64;
+/// A part counts once for each of these that it has begun.
+pub const TURN_BYTES: u64 = 2 << 20;
 /// What parts that wait to be tried again may keep in the leader's memory.
 const WAITING_BYTES: usize = 64 << 20;
 /// A node whose call has failed is asked last for this long.

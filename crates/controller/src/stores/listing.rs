@@ -1,11 +1,13 @@
 //! Finds the size and version of each of a job's remote inputs.
 
-use super::client::{StoreClient, odd_reply};
+use super::client::{CarriesOn, StoreClient, odd_reply};
 use super::mounts::{Survey, remote_depth};
+use crate::leader::Leader;
 use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tidewater_model::JobId;
 use tidewater_model::objects::{
     InputUrl, LONGEST_LIST_BYTES, MOST_REMOTE_INPUTS, Mount, RemoteInput, StoreError, Url,
 };
@@ -18,9 +20,68 @@ const LARGEST_BYTES: u64 = 1 << 46;
 /// How long nodes are waited for, if their mounts could not show more than the others'.
 const GRACE: Duration = Duration::from_secs(5);
 
+/// A listing that ends this soon after a job's submission began, or its dependencies ended, is taken as it is.
+pub const PROMPT: Duration = Duration::from_secs(9);
+
+/// The value of [`JobStores::unchanged_since`] for a listing that is due now. It allows for a store's clock.
+///
+/// [`JobStores::unchanged_since`]: crate::records::JobStores::unchanged_since
+pub fn halfway(now_s: f64) -> i64 {
+    (now_s + PROMPT.as_secs_f64() / 2.0) as i64
+}
+
+/// For a job that has been admitted. A late listing counts only if it shows no change since it was due.
+pub async fn list_as_they_were(client: &StoreClient<'_>) -> Result<Arc<[RemoteInput]>, StoreError> {
+    let Some(since) = client.stores.unchanged_since else { return list(client, None).await };
+    let now_s = client.leader.decide_at_once(|state| state.agreed_unix_s());
+    if let Ok(left) = Duration::try_from_secs_f64(since as f64 + PROMPT.as_secs_f64() / 2.0 - now_s)
+        && let Ok(listed) = tokio::time::timeout(left, list(client, None)).await
+    {
+        return listed;
+    }
+    let listed = list(client, Some(since)).await?;
+    let left = BTreeSet::from_iter(listed.iter().map(|input| &input.object.url));
+    match client.stores.seen_earlier.iter().find(|url| !left.contains(url)) {
+        Some(removed) => Err(StoreError::Changed(removed.clone())),
+        None => Ok(listed),
+    }
+}
+
+/// It comes before the job's end, so that a later outage cannot hide the removal of what it has published.
+pub async fn show_output_to_readers(leader: &Leader, job: JobId, carries_on: CarriesOn<'_>) {
+    for (reader, stores) in leader.decide_at_once(|state| state.readers_of_output(job)) {
+        let seen =
+            objects_in_s3_folders(&StoreClient::new(leader, &stores, None, carries_on)).await;
+        leader.decide_at_once(|state| state.note_objects_seen(reader, seen));
+    }
+}
+
+/// S3 keeps no trace of a removal, so only an earlier listing can show one. Folders that cannot be listed yet are left out.
+pub async fn objects_in_s3_folders(client: &StoreClient<'_>) -> Vec<Url> {
+    let request = StoreOp::List { most: MOST_REMOTE_INPUTS, unchanged_since: None };
+    let (mut seen, mut list_bytes) = (Vec::new(), 0);
+    for input in &client.stores.inputs {
+        if input.url.bucket().is_some() && input.url.is_folder() {
+            for found in list_one(client, input, &request).await.unwrap_or_default() {
+                list_bytes += found.record_bytes();
+                if list_bytes > LONGEST_LIST_BYTES {
+                    return seen;
+                }
+                seen.extend(Some(found.object.url).filter(|it| !it.is_folder()));
+            }
+        }
+    }
+    seen
+}
+
 /// The smallest come first, since only so many can be mapped.
-pub async fn list(client: &StoreClient<'_>) -> Result<Arc<[RemoteInput]>, StoreError> {
-    let listings = Vec::from_iter(client.stores.inputs.iter().map(|input| list_one(client, input)));
+pub async fn list(
+    client: &StoreClient<'_>,
+    unchanged_since: Option<i64>,
+) -> Result<Arc<[RemoteInput]>, StoreError> {
+    let request = StoreOp::List { most: MOST_REMOTE_INPUTS, unchanged_since };
+    let listings =
+        Vec::from_iter(client.stores.inputs.iter().map(|input| list_one(client, input, &request)));
     let (mut listings, mut by_name) =
         (stream::iter(listings).buffered(URLS_AT_ONCE), BTreeMap::new());
     let mut list_bytes = 0;
@@ -33,7 +94,7 @@ pub async fn list(client: &StoreClient<'_>) -> Result<Arc<[RemoteInput]>, StoreE
     }
     let mut inputs = Vec::from_iter(by_name.into_values());
     inputs.sort_by_key(|input| input.object.bytes);
-    let latest = client.stores.unchanged_since.unwrap_or(i64::MAX);
+    let latest = unchanged_since.unwrap_or(i64::MAX);
     if let Some(changed) = inputs.iter().find(|it| versions::changed_at(&it.object) > latest) {
         return Err(StoreError::Changed(changed.object.url.clone()));
     }
@@ -45,16 +106,16 @@ pub async fn list(client: &StoreClient<'_>) -> Result<Arc<[RemoteInput]>, StoreE
     Ok(inputs.into())
 }
 
-fn request(client: &StoreClient<'_>) -> StoreOp {
-    StoreOp::List { most: MOST_REMOTE_INPUTS, unchanged_since: client.stores.unchanged_since }
-}
-
-async fn list_shared(client: &StoreClient<'_>, url: &Url) -> Result<StoreReply, StoreError> {
+async fn list_shared(
+    client: &StoreClient<'_>,
+    url: &Url,
+    request: &StoreOp,
+) -> Result<StoreReply, StoreError> {
     let lane = client.lane(url);
     let _turn = if url.is_folder() { Some(lane.listings.acquire().await) } else { None };
     let survey = client.survey(url).await?;
     // This comes before the checks, since it may be what has a folder mounted.
-    let listed = fullest_view(client, url, Survey::clone(&survey)).await;
+    let listed = fullest_view(client, url, request, Survey::clone(&survey)).await;
     if !client.stores.input_mounts.is_empty() {
         client.check_input_mounts(&survey, url)?;
         client.check_input_mounts(&*client.survey_since(url, Instant::now()).await?, url)?;
@@ -66,10 +127,11 @@ async fn list_shared(client: &StoreClient<'_>, url: &Url) -> Result<StoreReply, 
 async fn fullest_view(
     client: &StoreClient<'_>,
     url: &Url,
+    request: &StoreOp,
     mut awaited: Survey,
 ) -> Result<StoreReply, StoreError> {
     let list = |(mounts, nodes): (Vec<Mount>, Vec<String>)| async move {
-        (mounts, client.ask_in_turn(nodes, url, &request(client)).await)
+        (mounts, client.ask_in_turn(nodes, url, request).await)
     };
     let mut listings = FuturesUnordered::from_iter(awaited.clone().into_iter().map(list));
     let (mut best, mut trouble) = (None, odd_reply());
@@ -127,14 +189,17 @@ impl View {
 async fn list_one(
     client: &StoreClient<'_>,
     input: &InputUrl,
+    request: &StoreOp,
 ) -> Result<Vec<RemoteInput>, StoreError> {
     let InputUrl { name, url } = input;
     let listed = match url.bucket() {
-        Some(_) => client.call(url, request(client)).await,
-        None => tidewater_objects::retry(|| list_shared(client, url), client.carries_on).await,
+        Some(_) => client.call(url, request.clone()).await,
+        None => {
+            tidewater_objects::retry(|| list_shared(client, url, request), client.carries_on).await
+        }
     };
     let StoreReply::Objects(objects) = listed? else { return Err(odd_reply()) };
-    if objects.is_empty() {
+    if objects.iter().all(|it| it.url.is_folder()) {
         return Err(StoreError::Refused(format!("there are no files in {url}")));
     } else if let Some(huge) = objects.iter().find(|object| object.bytes > LARGEST_BYTES) {
         return Err(StoreError::Refused(format!("{} is too large to be an input", huge.url)));

@@ -1,13 +1,17 @@
 //! The leader's work in users' stores, all of which it has nodes do.
 
-mod candidates;
+pub mod array_names;
 mod claims;
 mod client;
+mod earlier_results;
 mod lanes;
 pub mod listing;
 mod mounts;
-pub mod names;
+mod names;
+mod obstacles;
+mod placing;
 mod publishing;
+mod uploads;
 
 pub use client::StoreClient;
 
@@ -50,21 +54,26 @@ async fn work_for(leader: Arc<Leader>, job: JobId, stores: Arc<JobStores>, work:
     let carries_on = |why: &StoreError| {
         leader.decide_at_once(|state| state.note_store_trouble(job, &why.to_string()))
     };
+    let behaviour = leader.decide_at_once(|state| state.behaviour_of(job));
     match (work, &stores.output) {
         (StoreWork::Publish(target), Some(folder)) => {
-            let client =
-                StoreClient::new(&leader, &stores, stores.writer(job, target.task), &carries_on);
-            let outcome = Publisher { client, job, target, folder }.run().await;
+            let client = StoreClient::new(&leader, &stores, stores.writer(job), &carries_on);
+            let publisher =
+                Publisher { client, job, target, folder, behaviour, blocked_drops: 0.into() };
+            let outcome = publisher.run().await;
+            if outcome.is_ok() {
+                listing::show_output_to_readers(&leader, job, &carries_on).await;
+            }
             leader.decide_at_once(|state| state.end_publication(job, outcome));
         }
         (StoreWork::Sweep, Some(folder)) => {
-            let client = StoreClient::new(&leader, &stores, stores.writer(job, None), &|_| true);
-            publishing::sweep(&client, job, folder).await;
+            let client = StoreClient::new(&leader, &stores, stores.writer(job), &|_| true);
+            uploads::sweep(&client, job, folder).await;
             leader.decide_at_once(|state| state.drop_stores(job));
         }
         _ => {
-            let listed =
-                listing::list(&StoreClient::new(&leader, &stores, None, &carries_on)).await;
+            let client = StoreClient::new(&leader, &stores, None, &carries_on);
+            let listed = listing::list_as_they_were(&client).await;
             leader.decide_at_once(|state| state.record_listing(job, listed));
         }
     }

@@ -88,7 +88,7 @@ impl StoreClient<'_> {
     /// What it prepares has a name of its own, so no node can mistake a leftover for that.
     fn prober(&self, folder: &Url) -> Self {
         let tag = format!("{:016x}", rand::random::<u64>());
-        let writer = Writer { tag, task: None, folder: folder.clone(), places: Vec::new() };
+        let writer = Writer { tag, folder: folder.clone(), places: Vec::new() };
         self.for_writer(writer)
     }
 

@@ -1,296 +1,275 @@
-//! Chooses the names under which files are published.
+//! Lists what a job or a task publishes, and under which names.
 //!
 //! Invariant: no two files of a job or an array get one name, under any leader. Tasks choose in the order in
 //! which they succeeded, which the catalog has, and their files are final by then.
 
-use super::candidates::{Candidate, Name};
-use super::claims::Claim;
-use super::client::{Result, odd_reply};
+use super::array_names::{ArrayNames, Plan};
+use super::client::Result;
 use super::publishing::Publisher;
-use crate::output::Files;
+use crate::output::{File, Files, links};
+use crate::records::PublishingNotice;
+use crate::store::Segment;
 use std::collections::{BTreeMap, BTreeSet};
-use std::{cell::OnceCell, path::Path};
-use tidewater_model::objects::{Destination, Maker, StoreError, Url};
-use tidewater_model::output_names::{OutputNames, author, with_suffix};
-use tidewater_protocol::wire::stores::{StoreOp, StoreReply};
+use std::{cell::OnceCell, path::Path, sync::Arc};
+use tidewater_model::api::OutputFile;
+use tidewater_model::changes::{Change, Edit};
+use tidewater_model::objects::{Found, StoreError, Url};
+use tidewater_model::output_names::{
+    OutputNames, author, gives_orders, may_be_changed, with_suffix,
+};
+use tidewater_model::{Behaviour, JobRef, ThreadId};
 
-/// How often the store is asked about one name, whatever it answers.
+/// How often the store is asked about the folders in one name.
 const MOST_ROUNDS: usize = 8;
 
-#[derive(Default)]
-pub struct PublishedNames {
-    taken: OutputNames,
-    /// For each task that has chosen, in the order of its files. `None` for a name that leads out of the folder.
-    chosen: BTreeMap<Option<u32>, Vec<Option<String>>>,
+/// A file, a link or an empty folder that is to be published.
+pub(super) struct Output {
+    /// Relative to the output folder.
+    pub name: String,
+    /// Its name in the job's own folders, if it has another in the user's.
+    pub unguarded_name: Option<String>,
+    pub about: OutputFile,
+    pub file: File,
+    pub segments: Arc<[Segment]>,
+    /// The thread only appended to it, after so many bytes.
+    pub appended_at: Option<u64>,
+    /// Why it cannot be published.
+    pub refusal: Option<String>,
+    author: String,
 }
 
-impl Files {
-    /// `earlier` are the tasks that succeeded before this one.
-    pub fn published_names(
-        &mut self,
-        earlier: &[u32],
-        task: Option<u32>,
-        predates_marks: bool,
-    ) -> Vec<Option<String>> {
-        let PublishedNames { mut taken, mut chosen } = std::mem::take(&mut self.published);
-        for task in earlier.iter().copied().map(Some).chain([task]).skip(chosen.len()) {
-            let choose = |((_, name, _), author): (_, String)| {
-                Some(taken.choose(name, &author, |_| false)?.join("/"))
-            };
-            let files = self.to_publish(task).zip(self.authors(task, predates_marks));
-            chosen.insert(task, files.map(choose).collect());
-        }
-        self.published = PublishedNames { taken, chosen };
-        self.published.chosen[&task].clone()
+impl Output {
+    fn is_outside(&self) -> bool {
+        self.about.change.is_some() && self.about.name.starts_with('/')
     }
 
-    /// Of each of its files. A task's first file of a name goes by the task alone, since another thread may write it
-    /// in the next run.
-    pub fn authors(&self, task: Option<u32>, predates_marks: bool) -> impl Iterator<Item = String> {
-        let mut seen = BTreeSet::new();
-        self.to_publish(task).map(move |(thread, name, _)| {
-            let is_first = task.is_some() && !predates_marks && seen.insert(name);
-            author(task, if is_first { 0 } else { thread })
-        })
+    pub fn add_suffix(&mut self, suffix: &str) {
+        self.name = with_file_name(&self.name, |last| with_suffix(last, suffix));
+        self.unguarded_name = None;
     }
 }
 
-/// The names that one file or empty folder comes with.
-pub(super) struct Wish {
-    pub author: String,
-    pub is_folder: bool,
-    pub own: String,
-    pub among_tasks: String,
-}
-
-/// Those of each of a task's files, and of all together.
-type Names = (Vec<Name>, OutputNames);
-
-/// Whose the file is that a store has under some name.
-#[derive(PartialEq)]
-enum Owner {
-    NoTask,
-    ThisTask,
-    /// Or it cannot be told.
-    Another,
+/// Changes the last part of a path.
+pub(super) fn with_file_name(path: &str, change: impl FnOnce(&str) -> String) -> String {
+    let (folders, last) = path.split_at(path.rfind('/').map_or(0, |at| at + 1));
+    format!("{folders}{}", change(last))
 }
 
 impl Publisher<'_> {
-    /// Keeps the files from giving orders in the user's own folders.
-    pub(super) async fn guard_names(&self, files: &[Wish]) -> Result<Names> {
-        let (mut is_users, mut names) = (BTreeMap::new(), Names::default());
-        let ignores_case = tokio::task::block_in_place(|| differ_only_in_case(files))
+    /// What this task does about the names of the `earlier` ones, which succeeded before it.
+    pub(super) async fn plan(&self, task: u32, earlier: &[u32]) -> Result<Plan> {
+        let leader = self.client.leader;
+        let new = |ignores_case| ArrayNames::new(ignores_case, self.behaviour < Behaviour::V4);
+        let (mut listing, _) = leader.list_files(self.target).await?;
+        if listing.array_names.is_none() && !earlier.is_empty() {
+            drop(listing);
+            let ignores_case = self.client.ignores_case(self.folder).await?;
+            (listing, _) = leader.list_files(self.target).await?;
+            listing.array_names.get_or_insert_with(|| new(ignores_case));
+        }
+        // This takes as long as the names are, so the leader's decisions must not wait for it.
+        tokio::task::block_in_place(|| {
+            let kept = listing.array_names.take();
+            let is_kept = kept.is_some();
+            let mut names = kept.unwrap_or_else(|| new(false));
+            for &task in earlier.iter().chain([&task]).skip(names.tasks()) {
+                let mut taken = OutputNames::default();
+                let path = |it: &Output| {
+                    let parts =
+                        taken.choose_for(&it.name, it.about.is_folder, &it.author, |_| false);
+                    parts.unwrap_or_default().join("/") + if it.about.is_folder { "/" } else { "" }
+                };
+                let outputs = self.collect(&listing, Some(task), Arc::new([]));
+                names.add(
+                    task,
+                    &Vec::from_iter(outputs.iter().filter(|it| !it.is_outside()).map(path)),
+                );
+            }
+            let plan = names.plan(task).cloned();
+            listing.array_names = is_kept.then_some(names);
+            plan.ok_or_else(|| StoreError::Refused("the job has ended".into()))
+        })
+    }
+
+    /// With the names that they would have if no other task had any.
+    pub(super) async fn outputs(&self, task: Option<u32>) -> Result<Vec<Output>> {
+        let target = JobRef { task, ..self.target };
+        let (listing, segments) = self.client.leader.list_files(target).await?;
+        let mut outputs =
+            tokio::task::block_in_place(|| self.collect(&listing, task, segments.into()));
+        drop(listing);
+        if let Some(outside) = outputs.extract_if(.., |it| it.is_outside()).last() {
+            let (name, job) = (outside.name, self.target.job);
+            let text = format!(
+                "what the job left outside its folder, such as {name:?}, is not published; `tidewater fetch {job}` gets it"
+            );
+            self.tell(PublishingNotice::Outside, text).await?;
+        }
+        for Output { name, file, .. } in &outputs {
+            file.check_size(name).map_err(StoreError::Refused)?;
+            OutputNames::default().choose(name, "", |_| false).ok_or_else(|| {
+                StoreError::Refused(format!("the name {name:?} leads out of the folder"))
+            })?;
+        }
+        self.guard_names(&mut outputs).await?;
+        let is_odd = |it: &&Output| it.about.name.contains(char::is_control);
+        if let Some(odd) = outputs.iter().find(is_odd).filter(|_| self.behaviour >= Behaviour::V4) {
+            let text = format!(
+                "names such as {:?} are not safe to print, so that one is published as {:?}",
+                odd.about.name, odd.name
+            );
+            self.tell(PublishingNotice::Unprintable, text).await?;
+        }
+        self.check_links(&mut outputs);
+        Ok(outputs)
+    }
+
+    /// The catalog counts how many are published, so every release keeps this order.
+    fn collect(&self, listing: &Files, task: Option<u32>, segments: Arc<[Segment]>) -> Vec<Output> {
+        let origin = self.client.leader.decide_at_once(|state| state.origin(self.target.job));
+        let folder = origin.map_or_else(|| links::JOB_FOLDER.into(), |it| it.folder);
+        let mut seen = BTreeSet::new();
+        let mut output = |about: OutputFile, file: File| {
+            // A task's first file of a name goes by the task alone, since another thread may write it in the next run.
+            let is_first = task.is_some()
+                && self.behaviour >= Behaviour::V3
+                && seen.insert(about.name.clone());
+            Output {
+                name: about.name.clone(),
+                unguarded_name: None,
+                author: author(task, if is_first { 0 } else { about.thread }),
+                appended_at: match about.change {
+                    Some(Change { edit: Edit::Appended { at }, .. }) => Some(at),
+                    _ => None,
+                },
+                refusal: None,
+                about,
+                file,
+                segments: segments.clone(),
+            }
+        };
+        let mut outputs = Vec::new();
+        for (thread, name, (real_name, file)) in listing.to_publish(task, &folder) {
+            let describe = |name| listing.describe((task, ThreadId(thread)), name, file);
+            let about = OutputFile { mode: describe(real_name).mode, ..describe(name) };
+            outputs.push(output(about, file.clone()));
+        }
+        let is_current = self.behaviour >= Behaviour::V4;
+        let folders =
+            listing.empty_folders_of(task).filter(|_| is_current || self.folder.bucket().is_none());
+        let links = listing.other_links_of(task, &folder).filter(|_| is_current);
+        outputs.extend(folders.chain(links).map(|about| output(about, File::default())));
+        if is_current {
+            outputs.sort_by_cached_key(|it| may_be_changed(&it.name));
+        }
+        outputs
+    }
+
+    /// Each link says where it ended in the job. It is made to lead there, or refused.
+    fn check_links(&self, outputs: &mut [Output]) {
+        let renamed = outputs.iter().filter(|it| it.name != it.about.name);
+        let renamed = BTreeMap::from_iter(
+            renamed.map(|it| ((it.about.thread, it.about.name.clone()), it.name.clone())),
+        );
+        for Output { name, about, refusal, .. } in outputs {
+            let Some(end) = &about.link else { continue };
+            let inside = format!("{end}/");
+            let mut below = renamed.range((about.thread, inside.clone())..).take_while(
+                |((thread, given), _)| *thread == about.thread && given.starts_with(&inside),
+            );
+            let could_give_orders =
+                |part: &str| part.starts_with('.') || part.to_lowercase().ends_with(".git");
+            let why = if self.folder.bucket().is_some() {
+                "S3 has no links, and it leads to no file that its thread wrote"
+            } else if end.starts_with('/') {
+                "it leads out of the job's folder"
+            } else if end.split('/').any(could_give_orders) {
+                "it leads to a hidden name, or to a repository"
+            } else if below.any(|(_, name)| !name.starts_with(&inside) || name.contains(".thread-"))
+            {
+                "it would show another thread's files"
+            } else {
+                about.link = Some(links::relative_path(name, end));
+                continue;
+            };
+            *refusal = Some(format!("the link {:?} is left out, since {why}", about.name));
+        }
+    }
+
+    /// Keeps the files from giving orders, and from each other. In a home folder, any dot file could give them.
+    async fn guard_names(&self, outputs: &mut [Output]) -> Result<()> {
+        let (mut is_users, mut names) = (BTreeMap::new(), Vec::new());
+        let ignores_case = tokio::task::block_in_place(|| differ_only_in_case(outputs))
             && self.client.ignores_case(self.folder).await?;
         for _ in 0..MOST_ROUNDS {
             let unknown;
             (names, unknown) =
-                tokio::task::block_in_place(|| self.guard_with(files, &is_users, ignores_case));
+                tokio::task::block_in_place(|| self.guard_with(outputs, &is_users, ignores_case));
             if unknown.is_empty() {
                 break;
             }
             for folder in unknown {
-                let maker = self.maker(&self.url_of(&folder)?).await?;
-                is_users.insert(folder, matches!(maker, Maker::Unknown { .. } | Maker::Hidden));
+                let found = self.look(&self.url_of(&folder)?.into_folder()).await?;
+                is_users.insert(
+                    folder,
+                    matches!(found, Found::Folder { is_users: true } | Found::Hidden),
+                );
             }
         }
-        Ok(names)
+        for (output, name) in outputs.iter_mut().zip(names) {
+            if name != output.name {
+                let [in_jobs, in_users] = [false, true].map(|is_users| {
+                    OutputNames::default()
+                        .choose(&output.name, "", |_| is_users)
+                        .map(|it| it.join("/"))
+                });
+                let is_guarded =
+                    |it: &String| Some(it) != in_users.as_ref() && !name.starts_with(it);
+                output.unguarded_name = in_jobs.filter(is_guarded);
+            }
+            output.name = name;
+        }
+        Ok(())
     }
 
     /// Also returns each name's first folder that had to be taken for the user's, for want of knowing.
     fn guard_with(
         &self,
-        files: &[Wish],
+        outputs: &[Output],
         known: &BTreeMap<String, bool>,
         ignores_case: bool,
-    ) -> (Names, BTreeSet<String>) {
-        let (mut alone, mut among_tasks, mut unknown) =
-            (OutputNames::new(ignores_case), OutputNames::new(ignores_case), BTreeSet::new());
-        // S3 has no folders, and no shell looks there. 8d25f939 guarded none, and its jobs keep to that.
-        let guards_folders = self.folder.bucket().is_none()
-            && !self.client.leader.decide_at_once(|state| state.predates_marks(self.job));
-        let mut guard = |names: &mut OutputNames, name: &str, wish: &Wish| {
+    ) -> (Vec<String>, BTreeSet<String>) {
+        let (mut names, mut unknown) = (OutputNames::new(ignores_case), BTreeSet::new());
+        // S3 has no folders, and no shell looks there. 0.2.0 guarded none, and its jobs keep to that.
+        let guards_folders = self.folder.bucket().is_none() && self.behaviour >= Behaviour::V3;
+        let guard = |output: &Output| {
             let first_unknown = OnceCell::new();
             let is_users = |folder: &Path| {
+                let name = output.name.split('/').nth(folder.iter().count());
                 let folder = folder.to_string_lossy();
                 guards_folders
-                    && known.get(&*folder).copied().unwrap_or_else(|| {
-                        first_unknown.get_or_init(|| folder.into_owned());
-                        true
-                    })
+                    && (name.is_some_and(gives_orders)
+                        || known.get(&*folder).copied().unwrap_or_else(|| {
+                            first_unknown.get_or_init(|| folder.into_owned());
+                            true
+                        }))
             };
-            let parts = names.choose_for(name, wish.is_folder, &wish.author, is_users);
+            let parts =
+                names.choose_for(&output.name, output.about.is_folder, &output.author, is_users);
             unknown.extend(first_unknown.into_inner());
-            parts.expect("it was chosen once before").join("/")
+            parts.expect("it was checked").join("/")
         };
-        let mut names = Vec::from_iter(files.iter().map(|wish| {
-            Name::new(
-                format!(".{}", wish.author),
-                guard(&mut alone, &wish.own, wish),
-                guard(&mut among_tasks, &wish.among_tasks, wish),
-            )
-        }));
-        drop(alone);
-        Name::assign_turns(&mut names, &among_tasks);
-        ((names, among_tasks), unknown)
+        (outputs.iter().map(guard).collect(), unknown)
     }
 
-    /// A task replaces what its index has published in an earlier run, and never what another index has.
-    /// `taken` are the names of all its files.
-    pub(super) async fn claim_url(
-        &self,
-        name: &Name,
-        thread: u64,
-        taken: &OutputNames,
-    ) -> Result<(Url, Vec<Claim<'_>>)> {
-        if self.target.task.is_none() {
-            let url = self.resolve(&name.among_tasks).await?.url;
-            return self.outlast_rivals(&url).await.and(Ok((url, Vec::new())));
-        }
-        let none_left =
-            || StoreError::Refused(format!("other tasks have every name for {:?}", name.alone));
-        let released_suffix = format!(".{}", author(self.target.task, thread));
-        let (folders, last) = name.alone.split_at(name.alone.rfind('/').map_or(0, |at| at + 1));
-        let released_name = format!("{folders}{}", with_suffix(last, &released_suffix));
-        let mut candidate =
-            self.first_candidate(name, (&released_name, &released_suffix), taken).await?;
-        for _ in 0..MOST_ROUNDS {
-            let Destination { url, origin, blocked_above } =
-                self.resolve(&candidate.path()).await?;
-            let part = candidate.last_part().saturating_sub(blocked_above.unwrap_or(0));
-            let claims = self.claim(&url, origin).await;
-            self.outlast_rivals(&url).await?;
-            let found = candidate.path_up_to(part);
-            // If what blocks it is the user's, the store says what is wrong.
-            let gives_way = blocked_above.is_some()
-                && matches!(self.maker(&self.url_of(&found)?).await?, Maker::Writer { .. });
-            if !gives_way && self.owner(&found, &name.suffix).await? != Owner::Another {
-                return Ok((url, claims));
-            }
-            candidate = candidate.next(part, taken).ok_or_else(none_left)?;
-        }
-        Err(none_left())
-    }
-
-    /// Its earlier file may be under either name, whichever is free by now, or under the one that 8d25f939 gave it.
-    async fn first_candidate<'a>(
-        &self,
-        name: &'a Name,
-        (released_name, released_suffix): (&'a str, &str),
-        taken: &OutputNames,
-    ) -> Result<Candidate<'a>> {
-        let alone = Candidate::new(name, &name.alone);
-        // What kept it from its own folder before may not be in its way now.
-        let may_have_moved = name.alone != name.among_tasks || self.folder.bucket().is_none();
-        let folders = 0..if may_have_moved { alone.last_part() } else { 0 };
-        let in_other_folders =
-            Vec::from_iter(folders.map(|part| (alone.clone().set_apart(part), &*name.suffix)));
-        let mut places = vec![
-            (alone.clone().set_apart(alone.last_part()), &*name.suffix),
-            (alone, &*name.suffix),
-        ];
-        if released_suffix != name.suffix {
-            places.insert(0, (Candidate::new(name, released_name), released_suffix));
-        }
-        for (earlier, suffix) in places.into_iter().chain(in_other_folders) {
-            let path = earlier.path();
-            let is_tried_anyway = path == name.alone && path == name.among_tasks;
-            if earlier.is_open(taken)
-                && !is_tried_anyway
-                && self.owner(&path, suffix).await? == Owner::ThisTask
-            {
-                return Ok(earlier);
-            }
-        }
-        Ok(Candidate::new(name, &name.among_tasks))
-    }
-
-    /// An empty folder replaces nothing, and gives way to any file.
-    pub(super) async fn folder_url(
-        &self,
-        name: &Name,
-        taken: &OutputNames,
-    ) -> Result<(Url, Vec<Claim<'_>>)> {
-        let mut next = Some(Candidate::new(name, &name.among_tasks));
-        while let Some(candidate) = next {
-            let Destination { url, origin, .. } = self.resolve(&candidate.path()).await?;
-            let claims = self.claim(&url, origin).await;
-            let inside = self.resolve(&format!("{}/_", candidate.path())).await?;
-            let Some(levels @ 1..) = inside.blocked_above else {
-                return Ok((self.url_of(&candidate.path())?, claims));
-            };
-            let part = candidate.last_part().saturating_sub(levels - 1);
-            next = candidate.next(part, taken);
-        }
-        Err(StoreError::Refused(format!("files have every name for {:?}", name.alone)))
-    }
-
-    async fn claim(&self, url: &Url, origin: Option<String>) -> Vec<Claim<'_>> {
-        self.client.leader.stores.claims.take(&self.client.stores.access, url, origin).await
-    }
-
-    /// Claims and open uploads are compared by URL, so each file must have only one.
-    async fn resolve(&self, name: &str) -> Result<Destination> {
-        let url = self.url_of(name)?;
-        if url.bucket().is_some() {
-            return Ok(Destination { url, origin: None, blocked_above: None });
-        }
-        let reply = self.client.call(&url, StoreOp::Resolve).await?;
-        if let StoreReply::Destination(found) = reply { Ok(found) } else { Err(odd_reply()) }
-    }
-
-    fn url_of(&self, name: &str) -> Result<Url> {
+    pub(super) fn url_of(&self, name: &str) -> Result<Url> {
         self.folder.join(name).map_err(StoreError::Refused)
-    }
-
-    async fn owner(&self, name: &str, own_suffix: &str) -> Result<Owner> {
-        Ok(match self.maker(&self.url_of(name)?).await? {
-            Maker::Nobody => Owner::NoTask,
-            // Credentials that may only write get this answer for every name.
-            Maker::Hidden if self.folder.bucket().is_some() => Owner::NoTask,
-            Maker::Hidden if name.ends_with(own_suffix) => Owner::NoTask,
-            Maker::Writer { task, .. } if task == self.target.task => Owner::ThisTask,
-            Maker::Writer { task: Some(_), .. } | Maker::Hidden => Owner::Another,
-            _ if name.ends_with(own_suffix) => Owner::ThisTask,
-            Maker::Unknown { modified_at } | Maker::Writer { modified_at, .. } => {
-                self.owner_of_unmarked(name, modified_at).await?
-            }
-        })
-    }
-
-    /// It goes by which tasks had a file of that name at that time, or else by which were running then.
-    async fn owner_of_unmarked(&self, name: &str, modified_at: i64) -> Result<Owner> {
-        let (leader, tenant) = (self.client.leader, self.client.stores.tenant);
-        let (mut owner, is_shared) = (Owner::NoTask, self.folder.bucket().is_none());
-        for (array, tasks) in
-            leader.decide_at_once(|state| state.unmarked_publishers(tenant, modified_at, is_shared))
-        {
-            let files = match leader.list_remaining_files(array).await.map_err(StoreError::from) {
-                Ok((files, _)) => files,
-                Err(error) if error.may_pass() => return Err(error),
-                Err(_) => continue,
-            };
-            let has_it = |&task: &u32| {
-                files.to_publish(Some(task)).any(|it| {
-                    it.1.trim_start_matches("./") == name && it.2.1.may_have_time(modified_at)
-                })
-            };
-            for task in tasks.into_iter().filter(has_it) {
-                if Some(task) == self.target.task {
-                    return Ok(Owner::ThisTask);
-                }
-                owner = Owner::Another;
-            }
-        }
-        let was_among = leader.decide_at_once(|state| {
-            state.was_among_removed_publishers(tenant, modified_at, is_shared, self.target.task?)
-        });
-        Ok(if was_among == Some(false) { Owner::Another } else { owner })
     }
 }
 
 /// Whether any two of their names do.
-fn differ_only_in_case(files: &[Wish]) -> bool {
+fn differ_only_in_case(outputs: &[Output]) -> bool {
     let mut spellings = BTreeMap::new();
-    let mut names = files.iter().flat_map(|wish| [&wish.own, &wish.among_tasks]);
+    let mut names = outputs.iter().map(|it| &it.name);
     names.any(|name| *spellings.entry(name.to_lowercase()).or_insert(name) != name)
 }

@@ -16,6 +16,8 @@ fn lead(saved: &mut Contents, time: Duration, tick: Duration) -> usize {
         lease: LONG_LEASE,
         cell_nodes: DEFAULT_CELL_NODES,
         forget_after: LONG_LEASE,
+        clock: std::sync::Arc::new(crate::clock::SystemClock),
+        audits: true,
         keep_ended_jobs: None,
     };
     let mut state = State::load(saved, 1, &settings, DAY).unwrap();

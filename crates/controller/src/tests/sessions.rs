@@ -14,8 +14,12 @@ fn a_new_leader_has_all_that_the_last_one_confirmed() {
     let moved = rig.sync(second, vec![(key, BORN, Op::Commit)]);
     rig.client.drain("first", Duration::ZERO).unwrap();
     // These two are sampled as time passes.
-    let unmetered =
-        |job| tidewater_model::api::JobInfo { running_s: 0.0, peak_memory_bytes: 0, ..job };
+    let unmetered = |job| tidewater_model::api::JobInfo {
+        running_s: 0.0,
+        peak_memory_bytes: 0,
+        thread_time: Default::default(),
+        ..job
+    };
     let jobs = |rig: &Rig| Vec::from_iter(rig.client.jobs().unwrap().into_iter().map(unmetered));
     let before = (jobs(&rig), rig.client.tenants().unwrap());
 

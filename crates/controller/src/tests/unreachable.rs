@@ -25,6 +25,8 @@ fn renewed_with(bytes: u64, pause_s: u64, is_cut: impl Fn(u32, u32) -> bool) -> 
         cell_nodes: DEFAULT_CELL_NODES,
         keep_ended_jobs: None,
         forget_after: LONG_LEASE,
+        clock: std::sync::Arc::new(crate::clock::SystemClock),
+        audits: true,
     };
     let mut state = State::load(&saved.unwrap(), 1, &settings, Duration::ZERO).unwrap();
     let beat = |state: &mut State, name, seat: Seat| {

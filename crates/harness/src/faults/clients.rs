@@ -23,6 +23,7 @@ pub const TALKER_WEIGHT: f64 = 6.0;
 pub const TALKER_STEPS: [u64; 4] = [10, 60, 200, 400];
 /// Talkers that stay are numbered from here, clear of their tenant's others.
 const FIRST_STAYER: u64 = 1_000_000;
+const FIRST_RACER: u64 = 2_000_000;
 const GREEDY: &str = "greedy";
 const GREEDY_QUOTA: u64 = 8;
 const POLL: Duration = Duration::from_millis(200);
@@ -123,6 +124,20 @@ impl<'a> Clients<'a> {
             self.run(&submit, &Role::Talker, |id, job| {
                 job.has_said_all() && self.client().job(id).is_ok_and(|it| it.threads == job.ranks)
             });
+        }
+    }
+
+    /// Ranks of two CPUs. They tell their stories as talkers do, and are moved and suspended like them.
+    pub fn race(&self, tenant: &str, mut rng: SmallRng) {
+        for nth in (FIRST_RACER..).take_while(|_| !self.audit.is_ending()) {
+            let steps = TALKER_STEPS.choose(&mut rng).expect("there are some");
+            let submit = Submit {
+                args: vec!["race".into(), steps.to_string()],
+                cpus: 2,
+                checkpoint_every_s: Some(rng.random_range(0.5..8.0)),
+                ..named(&self.witness, tenant, nth)
+            };
+            self.run(&submit, &Role::Talker, |_, _| false);
         }
     }
 

@@ -68,6 +68,16 @@ pub struct Args {
     /// Has the jobs that talk keep in step and spawn late, so that their recovery changes twice.
     #[arg(long, conflicts_with = "coupled")]
     changing: bool,
+    // This gains coverage of tentative output. It is off because its nodes need five times the CPU. Turn it on
+    // after a change to how ranks with `--cpus` run or are saved. See journal/tentative-output.md.
+    /// Adds ranks with `--cpus`, whose OS threads race.
+    #[arg(long)]
+    wide: bool,
+    // This gains coverage of the arbiter. It is off because it takes over six quiet cores. Turn it on after a
+    // change to how a node divides whole cores. See journal/arbiter-by-default.md.
+    /// Gives each node whole cores of its own, so that arbiters divide them.
+    #[arg(long)]
+    pin: bool,
     /// Runs nothing, and judges the history of an earlier campaign.
     #[arg(long, value_name = "FILE")]
     check: Option<PathBuf>,
@@ -120,7 +130,7 @@ fn run(args: &Args) -> Result<PathBuf> {
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let results = places::new_results(&format!("faults-{seed}-"))?;
     let path = results.join("history.jsonl");
-    let site = &Site::start(args.plant, LEASE_S, args.cell_nodes, &results)?;
+    let site = &Site::start(args.plant, LEASE_S, args.cell_nodes, args.wide, args.pin, &results)?;
     let audit = &Audit::new(&site.cluster, &path, &|_| false)?;
     let campaign = Campaign { site, audit };
     println!("seed {seed}, for {} minutes", args.minutes);
@@ -152,6 +162,9 @@ fn run(args: &Args) -> Result<PathBuf> {
             scope.spawn(move || clients.shuffle(rng));
         }
         let (faults, suspensions) = (rng(), rng());
+        for (tenant, rng) in TALKERS.into_iter().filter(|_| args.wide).map(|it| (it, rng())) {
+            tenants.push(scope.spawn(move || clients.race(tenant, rng)));
+        }
         scope.spawn(move || clients.suspend(suspensions));
         let outcome = strike(args, &campaign, faults, &path)
             .and_then(|is_well| if is_well { clients.see_out(&tenants) } else { Ok(()) });
@@ -229,11 +242,11 @@ fn show(history: &[Entry], verdict: &Verdict) {
 fn victim(bug: Bug) -> Promise {
     match bug {
         Bug::SkipFence => Promise::OneCopy,
-        Bug::SkipSecondCopy => Promise::Checkpoints,
+        Bug::SkipSecondCopy | Bug::LoseWrite => Promise::Checkpoints,
         Bug::SkipLog | Bug::SkipMailDedup | Bug::ShowUnstableOutput => Promise::Messages,
         // Its receiver waits for ever.
         Bug::DropMailInFlight => Promise::CarriesOn,
-        Bug::SkipOutputDedup => Promise::OutputOnce,
+        Bug::SkipOutputDedup | Bug::KeepVoidOutput => Promise::OutputOnce,
         Bug::SkipSubmissionDedup => Promise::SubmissionOnce,
         Bug::IgnoreWeights => Promise::FairShare,
     }

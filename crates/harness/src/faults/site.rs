@@ -21,6 +21,8 @@ use tidewater_sabotage::{BUG_VARIABLE, Bug, TRAP_VARIABLE};
 /// Also the method by which each node sends threads.
 const NODES: [&str; 5] = ["auto", "stop", "pre", "post", "auto"];
 const NODE_CPUS: f64 = 0.25;
+/// They count as two cores.
+const WIDE_NODE_CPUS: f64 = 1.25;
 const NODE_MEMORY_BYTES: u64 = 1 << 30;
 const HEADS: usize = 3;
 /// The first nodes use the real disk, whose syncs take time. The rest use one that can be shrunk.
@@ -53,6 +55,8 @@ impl Site {
         bug: Option<Bug>,
         lease_s: f64,
         cell_nodes: Option<u32>,
+        is_wide: bool,
+        is_pinned: bool,
         logs: &Path,
     ) -> Result<Self> {
         let is_enclosed = enclosure::is_entered();
@@ -63,10 +67,17 @@ impl Site {
         layout.controllers = HEADS;
         layout.controller_args.push(format!("--lease={lease_s}s"));
         layout.controller_args.extend(cell_nodes.map(|count| format!("--cell-nodes={count}")));
+        let cpus = if is_wide { WIDE_NODE_CPUS } else { NODE_CPUS };
+        let cpus = if is_pinned { cpus.ceil() } else { cpus };
         layout.nodes.extend((0..NODES.len()).map(|index| NodeOptions {
             ip: node_ip(index),
-            ..NodeOptions::new(index, NODE_CPUS, NODE_MEMORY_BYTES)
+            ..NodeOptions::new(index, cpus, NODE_MEMORY_BYTES)
         }));
+        if is_pinned {
+            layout.pin()?;
+            tidewater_local::cores::confine_to(&layout.spare_cores)
+                .context("--pin needs a core for the controllers too")?;
+        }
         let library = dir.join("clock_jump.so").display().to_string();
         let source = dir.join("clock_jump.c");
         fs::write(&source, include_str!("../../../../tests/programs/native/clock_jump.c"))?;

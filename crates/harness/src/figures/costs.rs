@@ -28,20 +28,22 @@ pub struct Costs {
 impl Costs {
     pub fn of(trace: &Trace) -> Self {
         let first_job_at = trace.jobs.iter().map(|job| job.lived.from).fold(f64::MAX, f64::min);
-        let (idle, busy) =
+        let (idle, led) =
             trace.costs.split_at(trace.costs.partition_point(|it| it.at < first_job_at));
+        let were_seen = trace.costs.iter().any(|it| !it.node_sockets.is_empty());
+        let (idle, busy) = if were_seen { (idle, led) } else { Default::default() };
         // Nodes are still learning of one another in the first period.
         let idle = idle.get(1..).unwrap_or_default();
         let nodes = trace.nodes.len();
         let node_cpus = |costs| Some(rate(costs, |it| Some(it.nodes_cpu_s))? / nodes as f64);
         let node_bytes =
             |costs: &[Cost]| costs.iter().map(|it| it.nodes_bytes / nodes as u64).max();
-        let effort = |field: fn(Effort) -> f64| rate(busy, |it| it.effort.map(field));
+        let effort = |field: fn(Effort) -> f64| rate(led, |it| it.effort.map(field));
         let sockets = |it: &Cost| {
             it.node_sockets.iter().sum::<usize>() as f64 / it.node_sockets.len().max(1) as f64
         };
         let starts = trace.jobs.iter().filter_map(|job| Some(job.running_at? - job.lived.from));
-        let longest = busy.iter().filter_map(|it| Some(it.effort?.longest_decision_s * 1e3));
+        let longest = led.iter().filter_map(|it| Some(it.effort?.longest_decision_s * 1e3));
         let plans = effort(|it| it.plans as f64).filter(|&plans| plans > 0.0);
         Self {
             up_s: trace.up_s,

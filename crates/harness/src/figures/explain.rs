@@ -1,5 +1,6 @@
 //! Each tenant's service beside its net entitlement, for a person who is looking into a miss.
 
+use super::lost::{Losses, listed};
 use super::{fairness, ledger::Ledger};
 use crate::trace::{Span, Trace};
 use std::fmt::Write;
@@ -12,6 +13,7 @@ pub fn explain(trace: &Trace) -> String {
     let tenants = 0..trace.tenants.len();
     let mut worst = Vec::from_iter(tenants.filter_map(|it| fairness::worst_of(trace, &ledger, it)));
     worst.sort_by(|a, b| b.error.abs().total_cmp(&a.error.abs()));
+    let losses = Losses::of(trace, &ledger);
     let mut text = String::new();
     for it in &worst {
         let (tenant, until) = (&trace.tenants[it.tenant], it.window.until);
@@ -21,6 +23,11 @@ pub fn explain(trace: &Trace) -> String {
             "{name} (weight {weight}): {:+.3} in the window to {until:.1} s",
             it.error
         );
+        let causes =
+            losses.as_ref().map(|all| listed(&all.causes(it.tenant, it.window), usize::MAX));
+        causes
+            .filter(|it| !it.is_empty())
+            .map(|it| writeln!(text, "  CPU seconds lost in it: {it}"));
     }
     for it in &trace.coupled {
         let (kind, alone, native) = (&it.kind, it.alone_cpus, it.native_cpus);
@@ -42,6 +49,12 @@ pub fn explain(trace: &Trace) -> String {
             let nodes = loads.filter(|load| load.threads > 0).count();
             let (used, entitled, wanted) = (it.used_cpu_s, it.entitled_cpu_s, it.wanted_cpu_s);
             _ = write!(text, " | {used:>6.2}/{entitled:>6.2}/{wanted:>6.2} @{nodes:<2}");
+        }
+        for (losses, it) in losses.iter().flat_map(|all| worst.iter().map(move |it| (all, it))) {
+            let causes = listed(&losses.causes(it.tenant, span), 2);
+            if !causes.is_empty() {
+                _ = write!(text, " | {} lost {causes}", trace.tenants[it.tenant].name);
+            }
         }
     }
     text + "\n\n"

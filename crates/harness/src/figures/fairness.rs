@@ -3,7 +3,7 @@
 //! Invariant: every tenant is judged in every window, for too much as for too little, and no time
 //! is left out.
 
-use super::{delays::percentile, ledger::Ledger};
+use super::{delays::percentile, ledger::Ledger, lost::Losses};
 use crate::trace::{Outcome, Span, Trace};
 
 /// A tenant that wants CPU for less of a window has its error taken over this much of its share.
@@ -27,7 +27,25 @@ pub fn worst(trace: &Trace, ledger: &Ledger) -> Option<Unfairness> {
     each.max_by(|a, b| a.error.abs().total_cmp(&b.error.abs()))
 }
 
+/// The same, but an excess counts only as far as it came while another tenant was held back.
+pub fn worst_contended(trace: &Trace, ledger: &Ledger, losses: &Losses) -> Option<Unfairness> {
+    let each = (0..trace.tenants.len()).filter_map(|tenant| {
+        worst_window(trace, ledger, tenant, |window| losses.uncontended_cpu_s(tenant, window))
+    });
+    each.max_by(|a, b| a.error.abs().total_cmp(&b.error.abs()))
+}
+
 pub fn worst_of(trace: &Trace, ledger: &Ledger, tenant: usize) -> Option<Unfairness> {
+    worst_window(trace, ledger, tenant, |_| 0.0)
+}
+
+/// `excused_cpu_s` is taken off a window's excess, and never makes a shortfall of it.
+fn worst_window(
+    trace: &Trace,
+    ledger: &Ledger,
+    tenant: usize,
+    excused_cpu_s: impl Fn(Span) -> f64,
+) -> Option<Unfairness> {
     let seconds = trace.share_window_s.min(trace.cycle.seconds());
     // A shortened run has shorter windows.
     let shortest_s = SHORTEST_S * (trace.share_window_s / 60.0).min(1.0);
@@ -39,7 +57,8 @@ pub fn worst_of(trace: &Trace, ledger: &Ledger, tenant: usize) -> Option<Unfairn
         let basis = if account.wanting_s < 1.0 { ledger.account(tenant, wider) } else { account };
         let share_cpus = basis.entitled_wanting_cpu_s / basis.wanting_s;
         let due_cpu_s = account.entitled_cpu_s.max(shortest_s * share_cpus);
-        let error = (account.used_cpu_s - account.entitled_cpu_s) / due_cpu_s;
+        let excess_cpu_s = account.used_cpu_s - account.entitled_cpu_s;
+        let error = (excess_cpu_s - excused_cpu_s(window).min(excess_cpu_s.max(0.0))) / due_cpu_s;
         (account.entitled_cpu_s > 1e-6).then_some(Unfairness { tenant, error, window })
     });
     judged.max_by(|a, b| a.error.abs().total_cmp(&b.error.abs()))

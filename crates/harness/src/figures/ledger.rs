@@ -217,8 +217,8 @@ fn wanted_cpus(trace: &Trace, step: Span) -> Vec<f64> {
     for demand in &trace.demands {
         wanted[demand.tenant] += demand.cpus * demand.during.overlap_s(step) / step.seconds();
     }
-    for (cpus, tenant) in wanted.iter_mut().zip(&trace.tenants) {
-        *cpus = tenant.max_threads.map_or(*cpus, |quota| cpus.min(quota as f64));
+    for (tenant, cpus) in wanted.iter_mut().enumerate() {
+        *cpus = trace.within_quota(tenant, *cpus);
     }
     wanted
 }

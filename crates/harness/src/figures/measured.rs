@@ -85,14 +85,14 @@ fn wanted_cpus(trace: &Trace, span: Span, nodes: &[f64]) -> Vec<f64> {
     let whole: f64 = nodes.iter().map(|cpus| cpus.floor()).sum();
     let mut fractions = Vec::from_iter(nodes.iter().map(|cpus| cpus.fract()));
     fractions.sort_by(|a, b| b.total_cmp(a));
-    let wanted = wants.into_iter().zip(&trace.tenants).map(|((threads, others), tenant)| {
+    let wanted = wants.into_iter().enumerate().map(|(tenant, (threads, others))| {
         // A thread runs on one node at a time, so beyond the whole CPUs it gets only a node's remainder.
         let rest = fractions
             .iter()
             .zip(0..)
             .map(|(cpus, nth)| cpus * (threads - whole - f64::from(nth)).clamp(0.0, 1.0));
         let cpus = others + whole.min(threads) + if threads > whole { rest.sum() } else { 0.0 };
-        tenant.max_threads.map_or(cpus, |quota| cpus.min(quota as f64))
+        trace.within_quota(tenant, cpus)
     });
     wanted.collect()
 }

@@ -2,13 +2,16 @@
 //!
 //! Invariant: what was never reached, or could not be observed, is `None` and never a number.
 
+mod activity;
 mod borrower;
 mod costs;
 mod delays;
 mod explain;
 mod fairness;
 mod floor;
+mod lapses;
 mod ledger;
+mod lost;
 mod measured;
 mod net;
 mod placement;
@@ -21,8 +24,10 @@ mod tests;
 mod verdict;
 mod work;
 
+pub use activity::activity;
 pub use delays::{Pauses, percentile};
 pub use explain::explain;
+pub use lapses::last_lapses;
 pub use ledger::Ledger;
 pub use share::recoveries;
 pub use summary::shown;
@@ -45,6 +50,7 @@ pub struct Figures {
     #[serde(flatten)]
     pub costs: costs::Costs,
     pub useful_work: Option<f64>,
+    pub paired_useful_work: Option<f64>,
     /// Tenants for which the native yardstick was too slow to be believed.
     pub faster_than_native: Vec<String>,
     pub pause_p99_ms: Option<f64>,
@@ -141,6 +147,7 @@ impl Figures {
             spike,
             costs: costs::Costs::of(trace),
             useful_work: work.as_ref().map(|work| work.useful),
+            paired_useful_work: work::paired_work(trace).map(|work| work.useful),
             faster_than_native: work.map(|work| work.faster_than_native).unwrap_or_default(),
             pause_p99_ms: pauses.as_ref().map(|pauses| pauses.p99_ms),
             pause_max_ms: pauses.map(|pauses| pauses.max_ms),

@@ -80,8 +80,10 @@ fn still_sends(trace: &Trace, tenant: usize, node: usize, at: f64) -> bool {
 pub fn spread_at(trace: &Trace, borrower: &Borrower, spike: Span) -> Option<f64> {
     let machines = machines(trace);
     let views = trace.views_during(Span { from: spike.until, until: trace.cycle.until });
+    let giants = giants(trace, &machines, borrower);
     let spread = views.iter().find(|view| {
         let parts = parts(trace, &machines, view, borrower.tenant);
+        let Some(parts) = without(parts, &giants) else { return false };
         let cpus: f64 = parts.iter().map(|part| part.cpus).sum();
         let even = |amount: fn(&Part) -> u64| {
             let total = parts.iter().map(amount).sum::<u64>() as f64;
@@ -94,6 +96,35 @@ pub fn spread_at(trace: &Trace, borrower: &Borrower, spike: Span) -> Option<f64>
             && even(|part| part.bytes)
     });
     spread.map(|view| view.at)
+}
+
+/// The sizes of the borrower's threads that no machine could hold and be even, however few it took. The largest is first.
+fn giants(trace: &Trace, machines: &[Machine], borrower: &Borrower) -> Vec<u64> {
+    let threads = trace.before.iter().filter(|thread| thread.tenant == borrower.tenant);
+    let mut sizes = Vec::from_iter(threads.map(|thread| thread.bytes));
+    let mut cpus = Vec::from_iter(machines.iter().map(|machine| machine.cpus));
+    cpus.sort_by(f64::total_cmp);
+    // No part is greater than that of the largest machine among the smallest.
+    let largest = cpus.pop().unwrap_or(0.0);
+    let others: f64 = cpus.iter().take(borrower.fewest_after.saturating_sub(1)).sum();
+    let even_bytes = sizes.iter().sum::<u64>() as f64 * largest / (largest + others);
+    sizes.retain(|&bytes| bytes as f64 > (1.0 + EVEN_WITHIN) * even_bytes);
+    sizes.sort_by(|a, b| b.cmp(a));
+    sizes
+}
+
+/// Takes each of those threads off the fullest machine, so that all the rest is judged, on its machine too.
+/// `None` if even that machine is too empty to have it.
+fn without(mut parts: Vec<Part>, giants: &[u64]) -> Option<Vec<Part>> {
+    for &bytes in giants {
+        let fullest = parts.iter_mut().max_by_key(|part| part.bytes)?;
+        // It may have freed a little since it was listed.
+        (fullest.bytes >= bytes - bytes / SLACK_PARTS).then_some(())?;
+        (fullest.threads, fullest.bytes) =
+            (fullest.threads - 1, fullest.bytes.saturating_sub(bytes));
+        parts.retain(|part| part.threads > 0);
+    }
+    Some(parts)
 }
 
 pub fn machines_at(trace: &Trace, tenant: usize, at: f64) -> usize {

@@ -29,15 +29,21 @@ pub fn spiking(trace: &Trace) -> Vec<usize> {
     tenants
 }
 
-pub fn gained(trace: &Trace, ledger: &Ledger, spiking: &[usize], spike: Span) -> Gained {
+/// Each window from the first in which these tenants had their share, and whether they had it.
+pub fn judged(trace: &Trace, ledger: &Ledger, spiking: &[usize], spike: Span) -> Vec<(Span, bool)> {
     let winding_down_s = if trace.spike_ran_out { WINDING_DOWN * spike.seconds() } else { 0.0 };
     let wanting = Span { until: spike.until - winding_down_s, ..spike };
     let judged = ledger.windows(wanting, WINDOW_S).filter_map(|window| {
         let account = ledger.joint_account(spiking, window);
         let enough = account.used_cpu_s >= ENOUGH * account.entitled_cpu_s;
-        (account.entitled_cpu_s > 0.0).then_some((window.until - spike.from, enough))
+        (account.entitled_cpu_s > 0.0).then_some((window, enough))
     });
-    let judged: Vec<_> = judged.skip_while(|&(_, enough)| !enough).collect();
+    judged.skip_while(|&(_, enough)| !enough).collect()
+}
+
+pub fn gained(trace: &Trace, ledger: &Ledger, spiking: &[usize], spike: Span) -> Gained {
+    let judged = judged(trace, ledger, spiking, spike).into_iter();
+    let judged = Vec::from_iter(judged.map(|(window, enough)| (window.until - spike.from, enough)));
     let lapses = judged.iter().filter(|&&(_, enough)| !enough).count();
     Gained {
         first_s: judged.first().map(|&(at, _)| at),

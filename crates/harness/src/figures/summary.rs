@@ -1,6 +1,6 @@
 //! The figures as a table for a terminal.
 
-use super::Figures;
+use super::{Figures, lost};
 use std::fmt;
 use tidewater_model::units::Size;
 
@@ -51,6 +51,12 @@ impl Figures {
         });
         let served =
             self.served_cpus.iter().take(MOST_LISTED).map(|(name, it)| format!("{name} {it:.2}"));
+        let total = |causes: &lost::Causes| causes.values().sum::<f64>();
+        let mut losers = Vec::from_iter(net.lost_cpu_s.iter().flatten());
+        losers.sort_by(|a, b| total(b.1).total_cmp(&total(a.1)));
+        let lost_cpu_s = net.lost_cpu_s.as_ref().map(|it| it.values().map(total).sum());
+        let losers = losers.iter().take(MOST_LISTED).filter(|it| total(it.1) >= 0.5);
+        let losers = losers.map(|(name, it)| format!("{name}: {}", lost::listed(it, MOST_LISTED)));
         let mut rows = vec![
             (
                 "handover_s",
@@ -93,6 +99,7 @@ impl Figures {
                 format!("up to {} threads were suspended", spike.most_suspended),
             ),
             ("useful_work", shown(self.useful_work, 3), doubts),
+            ("paired_useful_work", shown(self.paired_useful_work, 3), String::new()),
             ("pause_p99_ms", shown(self.pause_p99_ms, 1), Vec::from_iter(by_size).join(", ")),
             (
                 "pause_max_ms",
@@ -139,6 +146,16 @@ impl Figures {
                     net.net_error_at_s,
                 ),
             ),
+            (
+                "contended_error",
+                shown(net.contended_error, 3),
+                worst_window(
+                    net.contended_error_tenant.as_deref(),
+                    net.contended_error_is_excess,
+                    net.contended_error_at_s,
+                ),
+            ),
+            ("lost_cpu_s", shown(lost_cpu_s, 1), Vec::from_iter(losers).join("; ")),
             (
                 "overhead",
                 shown(net.overhead, 3),
@@ -198,6 +215,7 @@ impl Figures {
             ("share_error", self.share_error, 3),
             ("fair_error", self.fair_error, 3),
             ("net_error", net.net_error, 3),
+            ("contended_error", net.contended_error, 3),
             ("idle", self.idle, 3),
             ("overhead", net.overhead, 3),
             ("useful_work", self.useful_work, 3),

@@ -6,7 +6,7 @@ use crate::{faults::ALLOWED_ERROR, scenario::Bystander, trace::Trace};
 impl Figures {
     /// `share_error` takes capacity and demand as they were declared, so it is judged only where they are so.
     pub fn judges_share_error(&self, trace: &Trace) -> bool {
-        trace.is_as_declared() && !trace.is_pinned() && self.conditions.tier != "separate machines"
+        trace.is_as_declared() && !trace.is_pinned() && !trace.is_on_separate_machines()
     }
 
     /// The key by which P4 is always judged, and its value. Pinned nodes have no spare cores to hide

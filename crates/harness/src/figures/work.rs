@@ -19,13 +19,26 @@ pub struct Work {
 
 /// `None` if some job's native cost is unknown.
 pub fn work(trace: &Trace) -> Option<Work> {
+    valued(trace, |_| 1.0)
+}
+
+/// The same at the mean of the native costs before and after the run, if those were measured.
+pub fn paired_work(trace: &Trace) -> Option<Work> {
+    let costs = trace.native_costs.as_ref()?;
+    valued(trace, |job| costs.get(&job.kind).map_or(1.0, |[before, after]| before.midpoint(*after)))
+}
+
+fn valued(trace: &Trace, factor: impl Fn(&Job) -> f64) -> Option<Work> {
     let mut worth_cpu_s = vec![0.0; trace.tenants.len()];
     for job in trace.jobs.iter().filter(|job| job.lived.overlap_s(trace.cycle) > 0.0) {
-        worth_cpu_s[job.tenant] += match job.outcome {
-            Outcome::Right | Outcome::Unchecked => job.worth_cpu_s? * part_within(job, trace.cycle),
-            Outcome::Cancelled => cancelled_worth_cpu_s(trace, job),
-            Outcome::Refused | Outcome::Wrong(_) | Outcome::Running => 0.0,
-        };
+        worth_cpu_s[job.tenant] += factor(job)
+            * match job.outcome {
+                Outcome::Right | Outcome::Unchecked => {
+                    job.worth_cpu_s? * part_within(job, trace.cycle)
+                }
+                Outcome::Cancelled => cancelled_worth_cpu_s(trace, job),
+                Outcome::Refused | Outcome::Wrong(_) | Outcome::Running => 0.0,
+            };
     }
     let (first, last) = (trace.sample_at(trace.cycle.from), trace.sample_at(trace.cycle.until));
     let (mut useful_cpu_s, mut faster_than_native) = (0.0, Vec::new());

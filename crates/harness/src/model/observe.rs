@@ -1,6 +1,6 @@
 //! Looks at the model as the harness looks at a real cluster, but without delay.
 
-use crate::trace::{Load, NodeView, PlacedThread, Sample, Sent, View};
+use crate::trace::{Load, NodeView, PlacedThread, Sample, Sent, ThreadTimes, View};
 use std::collections::BTreeMap;
 use tidewater_fluid::World;
 
@@ -9,9 +9,17 @@ use tidewater_fluid::World;
 pub struct Clocks {
     /// By node and tenant: the total so far, and the node's own count at the last sample.
     cpu_s: BTreeMap<(usize, usize), (f64, f64)>,
+    threads: tidewater_fluid::thread_time::ThreadTimes,
 }
 
 impl Clocks {
+    pub fn thread_times(&mut self, world: &World, at: f64) -> ThreadTimes {
+        ThreadTimes {
+            at,
+            total_s: self.threads.read(world).iter().map(|it| it.seconds()).collect(),
+        }
+    }
+
     pub fn sample(&mut self, world: &World, at: f64) -> Sample {
         for (index, node) in world.nodes.iter().enumerate() {
             for (tenant, used) in &node.cpu_used {

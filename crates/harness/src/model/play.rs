@@ -18,6 +18,7 @@ use tidewater_model::JobId;
 
 /// Ticks between looks. Views are large, so they are fewer while no thread moves.
 const SAMPLE_TICKS: u64 = 5;
+const THREAD_TIME_TICKS: u64 = 25;
 const QUIET_VIEW_TICKS: u64 = 50;
 /// How long a job takes to fill its heaps, before a checkpoint that it takes at once.
 const FILLING_S: f64 = 3.0;
@@ -103,6 +104,9 @@ impl<'a> Player<'a> {
         let (world, trace) = (&self.world, &mut *self.trace);
         if trace.before.is_empty() && trace.spike.is_some_and(|spike| self.now >= spike.from) {
             trace.before = observe::census(world);
+        }
+        if tick.is_multiple_of(THREAD_TIME_TICKS) {
+            trace.thread_times.push(clocks.thread_times(world, self.now));
         }
         if tick.is_multiple_of(SAMPLE_TICKS) {
             trace.samples.push(clocks.sample(world, self.now));

@@ -26,6 +26,7 @@ pub struct Workload {
     pub checkpoints_at_once: bool,
     pub checkpoint_every_s: Option<f64>,
     threads: usize,
+    cpus: u32,
     mean_bytes: f64,
     largest_bytes: Option<f64>,
 }
@@ -71,6 +72,7 @@ impl Workload {
             checkpoints_at_once: words.contains(&"--checkpoint"),
             checkpoint_every_s: run.checkpoint_every_s()?,
             threads: run.threads,
+            cpus: run.cpus as u32,
             mean_bytes: mean_bytes.unwrap_or(0.0),
             largest_bytes: number("--largest-kib").map(|kib| kib * 1024.0),
         })
@@ -78,7 +80,12 @@ impl Workload {
 
     /// Makes a job known to the planner.
     pub fn admit(&self, world: &mut World, tenant: usize) -> JobId {
-        let id = world.admit(tenant, self.threads as u64, self.habit, CpuNeed::Level(1));
+        let id = world.admit_wide(
+            tenant,
+            (self.threads as u64, self.cpus),
+            self.habit,
+            CpuNeed::Level(1),
+        );
         let exchange = self.pattern.map(|pattern| Exchange {
             step_s: pattern.step_ms / 1e3,
             bytes: pattern.message_kib * 1024.0,
@@ -95,7 +102,9 @@ impl Workload {
     pub fn place(&self, world: &mut World, job: JobId, random: &mut impl Rng) -> Result<()> {
         let mut sizes = None;
         Ok(world.place_ranks(job, |_, rank| Thread {
-            work: self.pattern.map_or(1.0, |pattern| pattern.work(rank as usize, self.threads)),
+            work: self
+                .pattern
+                .map_or(self.cpus.into(), |pattern| pattern.work(rank as usize, self.threads)),
             ..Thread::newborn(sizes.get_or_insert_with(|| self.sizes(random)).pop().unwrap_or(0))
         })?)
     }

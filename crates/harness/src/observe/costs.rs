@@ -20,8 +20,10 @@ pub fn watch(recorder: &Recorder, client: &Client, testbed: Option<&Testbed>) {
     recorder.every(PERIOD_S, || {
         let Some([nodes, controllers]) = testbed.map(pids).or(found.clone()) else { return };
         let each_for = if testbed.is_some() { 1.0 } else { all_nodes as f64 / nodes.len() as f64 };
+        let effort = || client.cluster().ok().and_then(|info| info.effort);
         if nodes.is_empty() || controllers.is_empty() {
-            return;
+            let cost = Cost { at: recorder.now(), effort: effort(), ..Cost::default() };
+            return recorder.trace().costs.extend(testbed.is_none().then_some(cost));
         }
         let (at, nodes_cpu_s) = (recorder.now(), nodes.iter().map(cpu_s).sum::<f64>());
         let counted = nodes.iter().step_by(nodes.len().div_ceil(NODES_COUNTED));
@@ -33,7 +35,7 @@ pub fn watch(recorder: &Recorder, client: &Client, testbed: Option<&Testbed>) {
             nodes_bytes: (each_for * nodes.iter().map(bytes).sum::<u64>() as f64) as u64,
             controller_bytes: controllers.iter().map(bytes).max().unwrap_or(0),
             node_sockets: counted.map(|&pid| process::sockets(pid)).collect(),
-            effort: client.cluster().ok().and_then(|info| info.effort),
+            effort: effort(),
         };
         recorder.trace().costs.push(cost);
     });

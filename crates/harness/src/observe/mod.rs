@@ -5,8 +5,10 @@ mod files;
 pub mod host;
 pub mod kernel;
 pub mod moves;
+pub mod orders;
 pub mod process;
 pub mod reports;
+pub mod thread_times;
 
 pub use files::{disk_bytes, drop_from_page_cache};
 

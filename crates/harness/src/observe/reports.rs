@@ -3,18 +3,21 @@
 use super::Recorder;
 use crate::{
     scenario::Fault,
-    trace::{Host, NodeView, Outage, Sample, Sent, Span, Trace, View},
+    trace::{Host, NodeView, Outage, Overhead, Sample, Sent, Span, Trace, View},
 };
 use std::collections::HashMap;
 use tidewater_client::Client;
 use tidewater_model::api::{JobInfo, NodeInfo, NodeState};
 
 const PERIOD_S: f64 = 0.05;
+/// The list of jobs has the ended ones too, so a long one is asked for less often.
+const LISTING_S_PER_JOB: f64 = 5e-5;
 
 type Series = Vec<(f64, Vec<f64>)>;
 /// The columns of [`History::cores_s`].
 const IDLE: usize = 0;
 const OWN: usize = 1;
+const CONTROL: usize = 2;
 
 /// A node's counters start again with each session. These do not.
 #[derive(Default)]
@@ -27,7 +30,7 @@ pub struct History {
     spun_s: Series,
     /// And for the node's timed work that it took out of the tenant's share.
     charged_s: Series,
-    /// Its cores' idle time and its own process's time, in the place of tenants. Empty unless it reports them.
+    /// Its cores' idle time, its own process's time and its workers' control threads', in the place of tenants. Empty unless it reports them.
     cores_s: Series,
     /// From each lost session's last report to the next one's first, by the same clock.
     absences: Vec<Span>,
@@ -43,9 +46,17 @@ pub fn watch(recorder: &Recorder, client: &Client) -> Vec<History> {
         )
     };
     let mut histories: Vec<_> = nodes.iter().map(|_| History::default()).collect();
+    let (mut jobs, mut listed_at) = (Vec::new(), 0.0);
     recorder.every(PERIOD_S.max(nodes.len() as f64 * 4e-4), || {
-        let (jobs, infos) = match client.jobs().and_then(|jobs| Ok((jobs, client.nodes()?))) {
-            Ok(answers) => answers,
+        let mut ask = || {
+            if recorder.now() >= listed_at + jobs.len() as f64 * LISTING_S_PER_JOB {
+                listed_at = recorder.now();
+                jobs = client.jobs()?;
+            }
+            client.nodes()
+        };
+        let infos = match ask() {
+            Ok(infos) => infos,
             Err(error) => return recorder.note(format!("some samples are missing: {error}")),
         };
         for info in infos {
@@ -120,9 +131,10 @@ impl History {
             self.cpu_s.push((info.reported_at, totals));
             if let Some(now) = info.cores {
                 let before = last.cores.filter(|_| same_session).unwrap_or(now);
-                let mut totals = self.cores_s.last().map_or(vec![0.0; 2], |it| it.1.clone());
+                let mut totals = self.cores_s.last().map_or(vec![0.0; 3], |it| it.1.clone());
                 totals[IDLE] += now.idle_s - before.idle_s;
                 totals[OWN] += now.node_s - before.node_s;
+                totals[CONTROL] += now.control_s.unwrap_or(0.0) - before.control_s.unwrap_or(0.0);
                 self.cores_s.push((info.reported_at, totals));
             }
             for (series, now, before) in [
@@ -192,7 +204,9 @@ pub fn samples(trace: &Trace, histories: &[History], began_at: f64) -> Vec<Sampl
             throttled_cpu_s: own_s,
             ..Host::default()
         });
-        Sample { at: view.at, cpu_s, host, ..Sample::default() }
+        let control_cpu_s = total(|it| &it.cores_s, CONTROL);
+        let overhead = host.map(|_| Overhead { nodes_cpu_s: own_s, control_cpu_s });
+        Sample { at: view.at, cpu_s, host, overhead, ..Sample::default() }
     };
     trace.views.iter().map(sample).collect()
 }
@@ -241,6 +255,7 @@ mod tests {
                 cores: session.filter(|_| reported_at > 0.0).map(|session| CoreTimes {
                     idle_s: f64::from(session) * 1e3 + reported_at / 2.0,
                     node_s: reported_at / 4.0,
+                    control_s: Some(reported_at / 8.0),
                 }),
                 counters: Default::default(),
             };
@@ -254,8 +269,11 @@ mod tests {
         let steady = history(&[(Some(1), 100.0), (Some(1), 116.0)]);
         let rebooted = [(Some(2), 100.0), (Some(2), 102.0), (Some(3), 106.0), (Some(3), 108.0)];
         let trace = Trace { views: vec![View { at: 8.0, ..View::default() }], ..Trace::default() };
-        let host = samples(&trace, &[steady, history(&rebooted)], 100.0)[0].host.unwrap();
+        let sample = samples(&trace, &[steady, history(&rebooted)], 100.0).remove(0);
+        let host = sample.host.unwrap();
         assert_eq!((host.idle_s, host.runtime_cpu_s), (6.0, 3.0));
+        let overhead = sample.overhead.unwrap();
+        assert_eq!((overhead.nodes_cpu_s, overhead.control_cpu_s), (3.0, 1.5));
     }
 
     #[test]

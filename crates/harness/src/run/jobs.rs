@@ -30,7 +30,12 @@ pub fn add_demand(trace: &mut Trace, (name, kind): (&str, &JobKind), whole: Dema
     let largest = trace.nodes.iter().map(|node| node.cpus).fold(0.0, f64::max);
     let whole = Demand {
         cpus: kind.demand_cpus(largest),
-        free_threads: if kind.wants_cpus.is_some() { 0 } else { kind.busy_threads() },
+        free_threads: if kind.wants_cpus.is_some() || kind.run.cpus > 1 {
+            0
+        } else {
+            kind.busy_threads()
+        },
+        extra_cpus: kind.run.cpus - 1,
         coupled_cpus: trace.coupled.iter().find(|it| it.kind == name).map(|it| it.demand_cpus()),
         ..whole
     };

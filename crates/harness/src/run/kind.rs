@@ -14,6 +14,7 @@ pub struct Kind {
     /// Lacks the tenant and the arguments.
     pub launch: Launch,
     native: Option<Native>,
+    native_cpus: usize,
 }
 
 impl Kind {
@@ -26,28 +27,42 @@ impl Kind {
             output: run.output.clone(),
             with: run.with.clone(),
             ranks: run.threads as u64,
+            cpus: run.cpus as u32,
             memory_cap_bytes: run.memory_mib.map(|mib| mib << 20),
             checkpoint_every: run.checkpoint_every_s()?.map(Duration::from_secs_f64),
             ..Launch::new(workshop.find(&run.program)?)
         };
-        let mut native = None;
-        if let Some(line) = &spec.expect.native {
+        let mut kind = Self { spec: spec.clone(), launch, native: None, native_cpus: cpus };
+        if spec.expect.native.is_some() {
             eprintln!("running `{name}` natively");
-            let blanks = [
-                ("threads", run.threads.to_string()),
-                ("cpus", cpus.to_string()),
-                // A job that works until a deadline does the least that gives its answer.
-                ("now", "0".into()),
-                ("end", "0".into()),
-            ];
-            let line = line.replace("{args}", &run.args);
-            let copies = if line.contains("{cpus}") { 1 } else { cpus };
-            let args = workshop.words(&line, &blanks)?;
-            let result = workshop.run(&launch.program, &args, &launch.inputs, copies)?;
-            ensure!(result.answer.is_some(), "natively, `{name}` printed no line `answer …`");
-            native = Some(result);
         }
-        Ok(Self { spec: spec.clone(), launch, native })
+        kind.native = kind.run_natively(workshop)?;
+        let has_answer = kind.native.as_ref().is_none_or(|it| it.answer.is_some());
+        ensure!(has_answer, "natively, `{name}` printed no line `answer …`");
+        Ok(kind)
+    }
+
+    /// `None` if the scenario gives no way to.
+    pub fn run_natively(&self, workshop: &Workshop) -> Result<Option<Native>> {
+        let (run, cpus) = (&self.spec.run, self.native_cpus);
+        let Some(line) = &self.spec.expect.native else { return Ok(None) };
+        let blanks = [
+            ("threads", run.threads.to_string()),
+            ("cpus", cpus.to_string()),
+            // A job that works until a deadline does the least that gives its answer.
+            ("now", "0".into()),
+            ("end", "0".into()),
+        ];
+        let line = line.replace("{args}", &run.args);
+        let copies = if line.contains("{cpus}") { 1 } else { cpus };
+        let args = workshop.words(&line, &blanks)?;
+        workshop.run(&self.launch.program, &args, &self.launch.inputs, copies).map(Some)
+    }
+
+    /// That of its first native run, if its jobs' worth rests on it.
+    pub fn native_cost(&self) -> Option<f64> {
+        let is_fixed = self.spec.wants_cpus == Some(0.0) || self.spec.expect.native_cpu_s.is_some();
+        self.native.as_ref().map(Native::cost).filter(|&cost| cost > 0.0 && !is_fixed)
     }
 
     /// Judges a job that succeeded. It must print one answer, and that exactly once.
@@ -94,8 +109,12 @@ mod tests {
     #[test]
     fn only_the_expected_answer_given_once_is_right() {
         let spec = "run = { program = 'p', threads = 3 }\nexpect = { answer = '42' }";
-        let kind =
-            Kind { spec: toml::from_str(spec).unwrap(), launch: Launch::new("p"), native: None };
+        let kind = Kind {
+            spec: toml::from_str(spec).unwrap(),
+            launch: Launch::new("p"),
+            native: None,
+            native_cpus: 1,
+        };
         assert_eq!(kind.judge("hello\nanswer 42\n"), Outcome::Right);
         for wrong in ["", "answer 43\n", "answer 421\n", "answer 42\nanswer 42\n", "answers 42\n"] {
             assert!(matches!(kind.judge(wrong), Outcome::Wrong(_)), "{wrong}");

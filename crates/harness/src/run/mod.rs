@@ -10,6 +10,7 @@ pub mod native;
 mod progress;
 mod timeline;
 pub mod workshop;
+mod yardstick;
 
 use crate::{
     faults::{Witnesses, programs},
@@ -17,7 +18,7 @@ use crate::{
     observe::{self, Recorder, reports},
     scenario::{Scenario, Schedule},
     testbed::{Subject, Testbed},
-    trace::{Conditions, Node, Span, Tenant, Trace},
+    trace::{Conditions, Node, SEPARATE_MACHINES, Span, Tenant, Trace},
 };
 use anyhow::{Result, ensure};
 use kind::Kind;
@@ -41,6 +42,8 @@ pub struct Plan {
     pub cluster: Option<PathBuf>,
     /// Whether that cluster's lost leases are somebody's doing.
     pub faults_by_hand: bool,
+    /// Whether to time native runs at length, before and after.
+    pub is_paired: bool,
     pub subject: Subject,
     pub notes: Vec<String>,
 }
@@ -132,7 +135,7 @@ pub fn run(plan: &Plan) -> Result<Trace> {
         scenario: plan.name.clone(),
         tier: match &testbed {
             Some(_) => scenario.tier.clone().unwrap_or("one machine".into()),
-            None => "separate machines".into(),
+            None => SEPARATE_MACHINES.into(),
         },
         seed: plan.seed,
         links_shaped: testbed.as_ref().is_some_and(Testbed::is_shaped),
@@ -141,7 +144,7 @@ pub fn run(plan: &Plan) -> Result<Trace> {
     let mut trace = Trace {
         conditions,
         up_s: testbed.as_ref().map(|_| began.elapsed().as_secs_f64()),
-        nodes: nodes(&client, testbed.as_ref())?,
+        nodes: nodes(&client, testbed.as_ref(), scenario)?,
         tenants: add_tenants(&client, scenario)?,
         witness_weight: scenario.witnesses.as_ref().map_or(0.0, |it| it.weight),
         ..Trace::of(scenario)
@@ -179,6 +182,14 @@ fn record(
         Ok((name, (kind, submit)))
     });
     let kinds = kinds.collect::<Result<BTreeMap<_, _>>>()?;
+    let time_natively = |kinds: &BTreeMap<String, (Kind, Submit)>| {
+        let kinds = kinds.iter().map(|(name, (kind, _))| (name, kind));
+        testbed
+            .filter(|_| plan.is_paired)
+            .map(|it| yardstick::measure(kinds, workshop, it))
+            .transpose()
+    };
+    let costs_before = time_natively(&kinds)?;
     trace.coupled = alone::coupled(client, workshop, &trace.tenants[0].name, &kinds)?;
     let clock_ahead_s = match testbed {
         Some(_) => 0.0,
@@ -219,7 +230,7 @@ fn record(
     };
     let played = thread::scope(|scope| scope.spawn(play).join());
     let (histories, ended_s) = played.expect("the run does not panic")?;
-    let Stage { failure, began_at, .. } = stage;
+    let Stage { failure, began_at, kinds, .. } = stage;
     interrupt::check()?;
     failure.into_inner().map_or(Ok(()), Err)?;
 
@@ -242,6 +253,9 @@ fn record(
     reports::add_reported(&mut trace.samples, &histories, began_at);
     trace.close(scenario.margin_s, ended_s);
     witnesses.iter().try_for_each(|witnesses| witnesses.close(&trace, recorder.now()))?;
+    trace.native_costs = costs_before.zip(time_natively(&kinds)?).map(|(before, after)| {
+        before.into_iter().map(|(kind, cost)| (kind.clone(), [cost, after[&kind]])).collect()
+    });
     Ok(trace)
 }
 
@@ -251,6 +265,8 @@ fn play_and_watch(plan: &Plan, stage: &Stage, schedule: &Schedule) -> (Vec<repor
     thread::scope(|scope| {
         let histories = scope.spawn(|| reports::watch(recorder, client));
         scope.spawn(|| observe::moves::watch(recorder, client, stage.began_at));
+        scope.spawn(|| observe::orders::watch(recorder, client, stage.began_at));
+        scope.spawn(|| observe::thread_times::watch(recorder, client));
         scope.spawn(|| progress::show(recorder));
         if let Some(testbed) = testbed {
             scope.spawn(|| observe::kernel::watch(recorder, testbed));
@@ -274,7 +290,7 @@ fn play_and_watch(plan: &Plan, stage: &Stage, schedule: &Schedule) -> (Vec<repor
 }
 
 /// In the testbed's order, if there is one.
-fn nodes(client: &Client, testbed: Option<&Testbed>) -> Result<Vec<Node>> {
+fn nodes(client: &Client, testbed: Option<&Testbed>, scenario: &Scenario) -> Result<Vec<Node>> {
     let mut infos = client.nodes()?;
     infos.retain(|info| info.state == NodeState::Up);
     ensure!(!infos.is_empty(), "the cluster has no node that is up");
@@ -289,7 +305,8 @@ fn nodes(client: &Client, testbed: Option<&Testbed>) -> Result<Vec<Node>> {
         rack: info.rack,
         cpus: info.cpus,
         shortfall: 0.0,
-        is_pinned: false,
+        // Only a node that offers all its cores reports their times.
+        is_pinned: scenario.nodes[0].pin && info.cores.is_some(),
         memory_bytes: info.memory_capacity_bytes,
         link_bits_per_s: info.link_bits_per_s,
     };

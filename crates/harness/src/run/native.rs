@@ -20,6 +20,13 @@ pub struct Native {
     pub cpu_s_per_unit: Option<f64>,
 }
 
+impl Native {
+    /// What a job's worth is in proportion to.
+    pub fn cost(&self) -> f64 {
+        self.cpu_s_per_unit.unwrap_or(self.cpu_s)
+    }
+}
+
 /// Runs several copies at once, so that the processors are as loaded as the cluster will load
 /// them. No other child of this process may end meanwhile, or its CPU time would be counted.
 pub fn run(program: &Path, args: &[String], folder: &Path, copies: usize) -> Result<Native> {

@@ -187,6 +187,9 @@ pub struct Run {
     pub program: PathBuf,
     #[serde(default = "one")]
     pub threads: usize,
+    /// As `run --cpus`.
+    #[serde(default = "one")]
+    pub cpus: usize,
     pub memory_mib: Option<u64>,
     #[serde(default)]
     pub args: String,
@@ -259,6 +262,10 @@ impl Scenario {
         }
         for (name, kind) in &scenario.jobs {
             kind.run.checkpoint_every_s().with_context(|| format!("in job `{name}`"))?;
+            ensure!(
+                kind.run.cpus == 1 || kind.run.cpus > 1 && kind.run.threads == 1,
+                "job `{name}` needs `run.cpus` of 1, or more for one thread; submit `copies` of it"
+            );
             ensure!(
                 kind.naps_s.is_none_or(|s| s >= 0.01),
                 "job `{name}` needs `naps_s` of 0.01 or more"
@@ -339,9 +346,10 @@ impl Scenario {
 }
 
 impl JobKind {
-    /// A thread can use one CPU, or all of the largest node if that is less.
+    /// A thread can use its `cpus`, or all of the largest node if that is less.
     pub fn demand_cpus(&self, largest_node_cpus: f64) -> f64 {
-        self.wants_cpus.unwrap_or(self.busy_threads() as f64 * largest_node_cpus.min(1.0))
+        self.wants_cpus
+            .unwrap_or(self.busy_threads() as f64 * largest_node_cpus.min(self.run.cpus as f64))
     }
 
     /// How many of its threads have work to do at a time.

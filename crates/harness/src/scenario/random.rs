@@ -30,6 +30,8 @@ pub enum Mix {
     Plain,
     /// Two jobs in three are pools of workers, stream to a collector, or have threads that end one by one.
     Farms,
+    /// Every other job is some copies of a rank that has several CPUs, if any node has.
+    Wide,
 }
 
 impl Mix {
@@ -37,6 +39,7 @@ impl Mix {
         match scenario {
             "random" => Some(Self::Plain),
             "random-farms" => Some(Self::Farms),
+            "random-wide" => Some(Self::Wide),
             _ => None,
         }
     }
@@ -123,6 +126,10 @@ enum Habit {
     },
     Dwindles {
         every_s: f64,
+    },
+    /// Each of the job's `threads` is a job of its own, with so many OS threads.
+    Wide {
+        cpus: u32,
     },
     /// Rank 0 is the master of a `pool`, or the collector of a `stream`.
     Farm {
@@ -288,6 +295,12 @@ impl Draw {
     /// A job of any kind that could use about so many CPUs.
     fn job(&mut self, tenant: usize, suffix: &str, cpus: f64, timing: Timing) -> Job {
         let largest = self.nodes.iter().map(|node| node.cpus).fold(0.0, f64::max);
+        if self.mix == Mix::Wide && largest >= 2.0 && self.random.random_bool(0.5) {
+            let width = self.random.random_range(2..=largest as u32);
+            let threads = (cpus / f64::from(width)).ceil().clamp(1.0, MOST_RANKS) as usize;
+            let (name, bulk) = (format!("t{tenant}-wide{suffix}"), cpus * self.scale(0.05, 1.0));
+            return Job { tenant, name, threads, habit: Habit::Wide { cpus: width }, bulk, timing };
+        }
         let mut threads = (cpus / largest.min(1.0)).ceil().max(1.0);
         let step_ms = self.scale(5.0, 200.0);
         // At most a fifth of a step on the slowest link, for one rank.
@@ -391,7 +404,7 @@ impl Draw {
             let each_kib = full * room_kib * job.bulk / bulk / job.threads as f64 - BASE_KIB;
             let mean_kib = each_kib.clamp(64.0, 0.8 * largest_kib).floor();
             let mut args = format!("--seed {{seed}} --mean-kib {mean_kib}");
-            if !matches!(job.habit, Habit::Coupled(_)) && job.threads >= 16 {
+            if !matches!(job.habit, Habit::Coupled(_) | Habit::Wide { .. }) && job.threads >= 16 {
                 _ = write!(args, " --largest-kib {}", largest_kib.min(32.0 * mean_kib));
             }
             _ = write!(args, " --rewritten-percent {}", self.pick(&[2, 10, 10, 30, 90]));
@@ -402,7 +415,7 @@ impl Draw {
                 _ => write!(args, " --until {{end}}"),
             };
             let (name, threads, every) =
-                (&job.name, job.threads, self.pick(&["30s", "60s", "60s", "never"]));
+                (&job.name, job.threads / job.copies(), self.pick(&["30s", "60s", "60s", "never"]));
             _ = writeln!(
                 text,
                 "[job.{name}]\nrun.program = \"synthetic\"\nrun.threads = {threads}\nrun.args = \"{args}\"\n\
@@ -421,6 +434,9 @@ impl Habit {
     fn describe(self) -> (String, String) {
         match self {
             Self::Free => Default::default(),
+            Self::Wide { cpus } => {
+                (format!(" --os-threads {cpus}"), format!("run.cpus = {cpus}\n"))
+            }
             Self::Coupled(pattern) => (format!(" {pattern}"), String::new()),
             Self::Naps { naps_s } => {
                 (format!(" --naps {naps_s} --since {{now}}"), format!("naps_s = {naps_s}\n"))
@@ -438,6 +454,10 @@ impl Habit {
 }
 
 impl Job {
+    fn copies(&self) -> usize {
+        if matches!(self.habit, Habit::Wide { .. }) { self.threads } else { 1 }
+    }
+
     fn entry(&self, end_s: f64) -> String {
         let when = match self.timing {
             Timing::ToTheEnd { at } => format!("at = {at}"),
@@ -449,6 +469,8 @@ impl Job {
                 format!("at = {at}, until = {end_s}, every = {every}")
             }
         };
+        let when =
+            if self.copies() > 1 { format!("{when}, copies = {}", self.copies()) } else { when };
         format!("{when}, tenant = \"t{}\", submit = \"{}\"", self.tenant, self.name)
     }
 }
@@ -471,7 +493,9 @@ mod tests {
     fn every_draw_parses_repeats_and_keeps_to_its_budget() {
         let budget = Budget { cpus: 6.0, memory_mib: 8192 };
         let draw = |seed, mix, budget| draw(seed, mix, Cpus::default(), budget);
-        for (seed, mix) in (0..500).flat_map(|seed| [(seed, Mix::Plain), (seed, Mix::Farms)]) {
+        for (seed, mix) in
+            (0..500).flat_map(|seed| [Mix::Plain, Mix::Farms, Mix::Wide].map(|mix| (seed, mix)))
+        {
             assert_eq!(draw(seed, mix, None), draw(seed, mix, None));
             let full = Scenario::parse(&draw(seed, mix, None)).unwrap();
             assert!((4..=50).contains(&full.nodes.len()) && (2..=50).contains(&full.tenants.len()));

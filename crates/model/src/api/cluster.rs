@@ -1,6 +1,7 @@
 //! Nodes, shares, and what the planner did with them.
 
 use crate::JobId;
+use crate::thread_time::{self, ByState};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use utoipa::ToSchema;
@@ -27,7 +28,7 @@ pub struct ClusterInfo {
 
 impl ClusterInfo {
     /// That of this release.
-    pub const JOB_FORMAT: u32 = 1;
+    pub const JOB_FORMAT: u32 = 2;
 }
 
 /// The leader's work since its term began.
@@ -93,6 +94,9 @@ pub struct CoreTimes {
     pub idle_s: f64,
     /// Used by the node's own process, without its workers.
     pub node_s: f64,
+    /// The part of all the tenants' `cpu_s` that their workers' control threads used. It may be a second old.
+    #[serde(default)]
+    pub control_s: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -157,6 +161,34 @@ pub struct ShareInfo {
     pub weight: f64,
     pub entitled_cpus: f64,
     pub used_cpus: f64,
+    /// Its totals run from when this controller began to lead.
+    #[serde(default)]
+    pub thread_time: ThreadTime,
+}
+
+/// What threads did with their time, by state. A state that had none is left out.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ThreadTime {
+    /// Summed over the threads.
+    #[schema(value_type = BTreeMap<thread_time::State, f64>)]
+    pub total_s: ByState,
+    /// How many were in each state, on average over about the last minute. Empty for a job that has ended.
+    #[schema(value_type = BTreeMap<thread_time::State, f64>)]
+    pub recent_threads: ByState,
+}
+
+impl ThreadTime {
+    pub fn of_ended(times: thread_time::Times) -> Self {
+        Self { total_s: times.seconds(), recent_threads: ByState::new() }
+    }
+
+    pub fn add(&mut self, other: Self) {
+        for (sum, more) in
+            [(&mut self.total_s, other.total_s), (&mut self.recent_threads, other.recent_threads)]
+        {
+            more.into_iter().for_each(|(state, more)| *sum.entry(state).or_default() += more);
+        }
+    }
 }
 
 /// A move that landed on a node.
@@ -191,6 +223,9 @@ pub struct Decision {
     #[serde(with = "super::hex")]
     #[schema(value_type = String)]
     pub job: JobId,
+    /// Set if the threads are those of one task of the array `job`.
+    #[serde(default)]
+    pub task: Option<u32>,
     pub tenant: String,
     pub from: String,
     pub to: String,

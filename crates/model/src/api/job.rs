@@ -24,6 +24,9 @@ pub struct Submit {
     #[serde(default)]
     pub inputs: Vec<InputRef>,
     pub ranks: u64,
+    /// How many cores the rank may use at once. With more than one, the job has one rank and cannot spawn.
+    #[serde(default = "one", skip_serializing_if = "is_one")]
+    pub cpus: u32,
     /// Caps each thread and reserves nothing.
     pub memory_cap_bytes: Option<u64>,
     /// `None` means never.
@@ -43,6 +46,15 @@ pub struct Submit {
     pub batch: Batch,
 }
 
+fn one() -> u32 {
+    1
+}
+
+/// The default is left out, since 0.3.0 refuses a field that it does not know.
+fn is_one(cpus: &u32) -> bool {
+    *cpus == 1
+}
+
 /// When a job starts, how often, and for how long.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
@@ -59,6 +71,12 @@ pub struct Batch {
     pub time_limit_s: Option<f64>,
     /// Held for each thread from its start.
     pub reserve_bytes: Option<u64>,
+    /// Kept for whoever fetches the job's changes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub origin: Option<crate::changes::Origin>,
+    /// Its client will answer its wants. Otherwise it fails as soon as it needs a file that was not sent.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub attached: bool,
 }
 
 /// An uploaded file that the job reads at the relative path `name`. A name that ends in `/` is a folder, and its file is ignored.
@@ -95,6 +113,9 @@ pub struct JobInfo {
     pub tasks: Option<TaskCounts>,
     pub state: JobState,
     pub ranks: u64,
+    /// How many cores each rank may use at once.
+    #[serde(default = "one")]
+    pub cpus: u32,
     /// How it would recover now. For a job that has ended, how it did at first.
     #[serde(default)]
     pub recovery: crate::Recovery,
@@ -114,6 +135,9 @@ pub struct JobInfo {
     pub moves: u64,
     /// Why some or all of its threads cannot run just now.
     pub waiting: Option<String>,
+    /// Its inputs in stores have yet to be listed. Until then they must be left alone.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_listing: bool,
     /// Set once the job has ended, and all its output is stored.
     pub exit_status: Option<u8>,
     /// Why it failed: "rank 3: stack overflow", say.
@@ -124,6 +148,9 @@ pub struct JobInfo {
     /// How many were lost or silent as it ended, so that their last output may be missing.
     #[serde(default)]
     pub cut_short_threads: u64,
+    /// What publishing has renamed or replaced. A task has its array's.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub notices: Vec<String>,
     pub submitted_at: f64,
     /// When it left the queue.
     #[serde(default)]
@@ -142,6 +169,9 @@ pub struct JobInfo {
     /// How much of its address space is reserved. It is 0 for an array, since each task has its own.
     #[serde(default)]
     pub address_bytes: u64,
+    /// Why its threads ran no more than they did. A task that has ended keeps it only in its array's.
+    #[serde(default)]
+    pub thread_time: super::ThreadTime,
 }
 
 impl JobInfo {
@@ -212,6 +242,9 @@ pub struct ThreadInfo {
     pub id: u64,
     /// `None` for a spawned thread.
     pub rank: Option<u64>,
+    /// How many cores it may use at once.
+    #[serde(default = "one")]
+    pub cpus: u32,
     /// `None` while it waits for one.
     pub node: Option<String>,
     pub state: ThreadPhase,
@@ -277,6 +310,10 @@ pub struct OutputFile {
     /// It is an empty folder.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_folder: bool,
+    /// How it differs from what the job's view had there. Its name may then be absolute.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub change: Option<crate::changes::Change>,
 }
 
 impl OutputFile {

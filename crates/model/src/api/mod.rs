@@ -5,23 +5,27 @@
 //! Tenants and nodes go by name. Job ids and digests are hex strings. A key that ends in `_at` is
 //! seconds since the Unix epoch, and any other quantity has its unit in its name.
 
+mod chunks;
 mod cluster;
 mod health;
 mod hex;
 mod job;
+mod late;
 mod log;
 mod overview;
 mod tenant;
 
+pub use chunks::{Chunk, ChunkOffer, MOST_OFFERED_CHUNKS, NextPart, UPLOAD_CHUNK_BYTES};
 pub use cluster::{
     ArrivalInfo, ClusterInfo, CoreTimes, Decision, Drained, Effort, NodeCounters, NodeInfo,
-    NodeJob, NodeState, ShareInfo,
+    NodeJob, NodeState, ShareInfo, ThreadTime,
 };
 pub use health::{Health, PartHealth};
 pub use job::{
     Batch, InputRef, JobFilter, JobInfo, JobState, Move, Moved, OutputFile, Submit, TaskCounts,
     TaskPage, ThreadInfo, ThreadPhase,
 };
+pub use late::{Answer, Supply, Wants};
 pub use log::{BadLogPage, LogPage, LogRecord, LogStream};
 pub use overview::{Moving, NodeGlance, Overview, Presence, ShareNow, ShareSample};
 pub use tenant::{TenantChange, TenantInfo, Token, UsageInfo};

@@ -10,6 +10,13 @@ use utoipa::ToSchema;
 pub struct Overview {
     pub now_at: f64,
     pub nodes: Vec<NodeGlance>,
+    /// By all tenants, over the last few seconds.
+    #[serde(default)]
+    pub used_cpus: f64,
+    /// For each tenant, how many threads were in each state, on average over about the last minute.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, BTreeMap<String, f64>>)]
+    pub recent_threads: BTreeMap<String, crate::thread_time::ByState>,
     /// Those that have not ended, and the last few that have. Oldest first.
     pub jobs: Vec<JobInfo>,
     /// Oldest first. A leader keeps ten minutes of them.

@@ -55,7 +55,8 @@ impl Fence {
 }
 
 impl Session {
-    pub fn on_renewal(&mut self, deadline: Duration) {
+    pub fn on_renewal(&mut self, deadline: Duration, lease: Duration) {
+        self.shed_or_resume(deadline, lease);
         let deadline = if planted(Bug::SkipFence) { 2 * deadline } else { deadline };
         self.fence.deadline = deadline;
         for worker in self.jobs.values().filter_map(|hosted| hosted.worker.as_ref()) {

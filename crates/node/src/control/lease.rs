@@ -113,7 +113,7 @@ async fn renew(node: &Node, session: &Handle, lease: Duration, urge: &Notify) {
         let pause = match tokio::time::timeout(patience, unanswered.next()).await {
             Ok(Some((sent, Some(Reply::Renewed { lease: granted, advice })))) => {
                 let until = deadline.max(Some(sent + granted)).expect("there is one");
-                session.post(move |session| session.on_renewal(until));
+                session.post(move |session| session.on_renewal(until, lease));
                 if let Some(last) = deadline.replace(until) {
                     note_renewal(last, lease);
                 }

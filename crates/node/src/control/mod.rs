@@ -15,5 +15,6 @@ pub mod lease;
 pub mod output;
 pub mod pings;
 pub mod report;
+pub mod shedding;
 pub mod shutdown;
 pub mod sync;

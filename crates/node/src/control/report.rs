@@ -20,6 +20,7 @@ use tidewater_protocol::wire::peer::{ThreadState, ThreadStatus};
 impl Session {
     pub fn heartbeat(&mut self) -> Heartbeat {
         self.read_meters();
+        self.account_time();
         self.watch_for_stalls(Instant::now());
         self.ping_peers();
         let shortages = self.shortages();
@@ -49,7 +50,7 @@ impl Session {
                 exposed_threads: exposed.into_iter().sum(),
                 is_disk_hung: self.node.disk.is_hung(),
                 is_disk_failing: self.node.is_disk_failing.load(Relaxed),
-                is_disk_crowded: self.node.is_disk_crowded.load(Relaxed),
+                disk_space: *self.node.disk_space.lock(),
                 accepts_one_copy: self.node.single_machine,
                 keeps_losing_copies: self.node.chains.keeps_losing_copies()
                     || self.node.volumes.keeps_losing_copies(),

@@ -95,6 +95,13 @@ impl Session {
             return;
         }
         self.sync.sequence += 1;
+        // These may end their jobs.
+        let ops = self.sync.ops.iter();
+        let ops =
+            ops.filter(|it| it.0.thread.rank().is_some() && !matches!(it.2, Op::Spawn { .. }));
+        for job in std::collections::BTreeSet::from_iter(ops.map(|it| it.0.job)) {
+            self.account_time_of(job);
+        }
         let (askers, wants): (Vec<_>, Vec<_>) =
             self.take_wants(self.sync.sequence).into_iter().unzip();
         (self.sync.in_flight, self.sync.requested) = (true, false);

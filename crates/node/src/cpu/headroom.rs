@@ -1,6 +1,5 @@
 //! Reads what this node's machine has left unused, from which the node's capacity is worked out.
 
-use super::cgroup::Cgroup;
 use rustix::thread::{CpuSet, sched_getaffinity};
 use std::{
     fs::read_to_string,
@@ -16,12 +15,14 @@ const TICK_MS: u64 = 10;
 /// Its columns. A processor that waits for a disk is idle too.
 const IDLE: Range<usize> = 3..5;
 const STOLEN: Range<usize> = 7..8;
+/// Idle, interrupts and stolen.
+const NO_PROGRAMS: Range<usize> = 3..8;
 
 pub fn read() -> Option<Headroom> {
     let (stat, allowed) = (read_to_string("/proc/stat").ok()?, sched_getaffinity(None).ok()?);
     let [idle_time, stolen_time] = [IDLE, STOLEN].map(|columns| parse(&stat, &allowed, columns));
     let (own_queued, own_turns) = own_waits().unwrap_or_default();
-    let throttlings = Cgroup::origin().ok().and_then(Cgroup::throttlings).unwrap_or(0);
+    let throttlings = super::cgroup::throttlings().unwrap_or(0);
     let own_time = crate::cpu::spending::cpu_time();
     Some(Headroom {
         idle_time,
@@ -35,10 +36,17 @@ pub fn read() -> Option<Headroom> {
 }
 
 /// `None` if the node offers fewer CPUs than it may run on, since their idle time is then not its own.
-pub fn core_times(cpus: f64) -> Option<CoreTimes> {
+pub fn core_times(cpus: f64, control_time: Duration) -> Option<CoreTimes> {
     let allowed = sched_getaffinity(None).ok().filter(|it| f64::from(it.count()) <= cpus)?;
     let idle_s = parse(&read_to_string("/proc/stat").ok()?, &allowed, IDLE).as_secs_f64();
-    Some(CoreTimes { idle_s, node_s: crate::cpu::spending::cpu_time().as_secs_f64() })
+    let node_s = crate::cpu::spending::cpu_time().as_secs_f64();
+    Some(CoreTimes { idle_s, node_s, control_s: Some(control_time.as_secs_f64()) })
+}
+
+/// The time of the node's cores that has gone to the node itself, or to no program at all.
+pub fn own_or_unused_time() -> Option<Duration> {
+    let (stat, allowed) = (read_to_string("/proc/stat").ok()?, sched_getaffinity(None).ok()?);
+    Some(parse(&stat, &allowed, NO_PROGRAMS) + crate::cpu::spending::cpu_time())
 }
 
 /// How long the calling thread has waited for a processor, and how often it has been given one.

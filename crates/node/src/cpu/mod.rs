@@ -1,11 +1,15 @@
 //! Applies the governor's division of this node's CPUs to its workers.
 
+pub mod arbiter;
 pub mod cgroup;
+mod control_time;
 pub mod demand_check;
 pub mod headroom;
 pub mod process_rate;
+pub mod sharing;
 pub mod spending;
 pub mod tenants;
+pub mod thread_time;
 
 use crate::cpu::spending::Spending;
 use crate::hosting::stop::Reason;
@@ -13,9 +17,9 @@ use crate::hosting::workers::Running;
 use crate::session::Session;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
-use tidewater_model::{Job, JobId, TenantId, ThreadKey};
+use tidewater_model::{Job, JobId, TenantId};
 use tidewater_protocol::wire::control::{CpuAdvice, CpuReport};
-use tidewater_scheduler::{Governor, Headroom, Pinning, Sample};
+use tidewater_scheduler::{Governor, Headroom, Mode, Sample, Strangers};
 use tidewater_worker::{
     Slice, allowed_cores, can_leave_idle_class, host::Worker, lease_clock, set_favoured, set_slice,
 };
@@ -59,11 +63,16 @@ pub struct State {
     pub spending: Spending,
     pub next_step: Instant,
     began: Instant,
+    offers_all_cores: bool,
+    strangers: Strangers,
+    has_strangers: bool,
+    periods: thread_time::Periods,
     weights: Vec<(TenantId, f64)>,
     /// The CPU time of workers that have ended.
     spent: BTreeMap<TenantId, Duration>,
     /// The part of that which they spent spinning.
     spun: BTreeMap<TenantId, Duration>,
+    control_time: control_time::ControlTime,
     /// How long each worker had waited for a processor when that was last read, and all that there have been.
     queued: BTreeMap<u64, Duration>,
     all_queued: Duration,
@@ -73,24 +82,22 @@ pub struct State {
     borrowing: BTreeSet<u64>,
     /// Of those that the kernel has been asked to favour.
     favoured: BTreeSet<u64>,
-    /// Of those whose runners each keep to one core.
-    pinned: BTreeMap<u64, Pinning>,
-    /// The threads that had errands at the last step, or have begun one since.
-    on_errands: BTreeSet<ThreadKey>,
 }
 
 impl State {
-    pub fn new(cpus: f64, has_cgroups: bool) -> Self {
+    pub fn new(cpus: f64, tenants: &tenants::Tenants) -> Self {
+        let arbiter = tenants.arbiter();
+        arbiter.inspect(|it| it.set_weights(&[]));
         let now = Instant::now();
         let (weights, spent, spun, hungry, borrowing) = Default::default();
         // The last session may have ended while a worker was favoured.
         set_favoured(0, false);
-        let mut governor =
-            if has_cgroups { Governor::with_cgroups(cpus) } else { Governor::new(cpus) };
-        if !has_cgroups && wants_short_slices(cpus) && can_leave_idle_class() {
+        let mut governor = Governor::new(cpus);
+        if arbiter.is_none() && wants_short_slices(cpus) && can_leave_idle_class() {
             governor.allow_lending();
         }
-        if cpus == allowed_cores().len() as f64 {
+        let offers_all_cores = cpus == allowed_cores().len() as f64;
+        if offers_all_cores {
             governor.offer_all_cores();
         }
         Self {
@@ -98,16 +105,19 @@ impl State {
             spending: Spending::new(now),
             next_step: now,
             began: now,
+            offers_all_cores,
+            strangers: Strangers::new(cpus as usize),
+            has_strangers: false,
+            periods: Default::default(),
             weights,
             spent,
             spun,
+            control_time: Default::default(),
             queued: BTreeMap::new(),
             all_queued: Duration::ZERO,
             hungry,
             borrowing,
             favoured: BTreeSet::new(),
-            pinned: BTreeMap::new(),
-            on_errands: BTreeSet::new(),
         }
     }
 
@@ -135,6 +145,9 @@ impl State {
     pub fn on_worker_ended(&mut self, tenant: TenantId, worker: &Worker) {
         *self.spent.entry(tenant).or_default() += worker.cpu_time();
         *self.spun.entry(tenant).or_default() += spun_time(worker);
+        if self.offers_all_cores {
+            self.control_time.on_worker_ended(worker);
+        }
         self.step_now();
     }
 }
@@ -145,6 +158,13 @@ impl Session {
             return;
         }
         self.report_own_work(now);
+        if let Some(arbiter) = self.node.tenants.arbiter().cloned() {
+            // Runners that cannot leave the idle class would gain nothing by pacing.
+            let is_crowded = !arbiter.setup().starts_low
+                && (self.look_for_strangers(now) || self.node.tenants.has_unbroken_work());
+            self.cpu.governor.set_arbitrated(arbiter.has_its_cores() && !is_crowded);
+            self.cpu.governor.note_excesses(arbiter.take_excesses());
+        }
         if self.moves.has_right_of_way() {
             self.cpu.governor.note_moves(now - self.cpu.began);
         }
@@ -170,8 +190,17 @@ impl Session {
         if has_lapsed {
             self.cpu.governor.note_freeze(now - self.cpu.began);
         }
-        self.node.tenants.set_weights(&decision.cgroup_weights);
-        let was_pinned = std::mem::take(&mut self.cpu.pinned);
+        if let Some(arbiter) = self.node.tenants.arbiter() {
+            let paced = decision.rates.iter().filter(|rate| rate.is_paced);
+            let mode = match self.cpu.governor.is_arbitrated() {
+                false => Mode::Off,
+                // A move waits for the runner of its thread.
+                true if arbiter.setup().starts_low || self.moves.has_right_of_way() => Mode::Grants,
+                true => Mode::GrantsOrFirst,
+            };
+            let activities = Vec::from_iter(workers.iter().map(|(_, it)| it.meter.activity()));
+            arbiter.set_mode(mode, paced.map(|rate| rate.job).collect(), &activities);
+        }
         let was_hungry = std::mem::take(&mut self.cpu.hungry);
         let was_borrowing = std::mem::take(&mut self.cpu.borrowing);
         let was_favoured = std::mem::take(&mut self.cpu.favoured);
@@ -194,12 +223,6 @@ impl Session {
             if is_favoured != was_favoured.contains(&worker.serial) {
                 worker.process.set_favoured(is_favoured);
             }
-            let mut pinning = was_pinned.get(&worker.serial).copied();
-            let cores = rate.pinning.map(|it| it.first_core..it.first_core + it.width);
-            if rate.pinning != pinning && worker.process.pin(cores) {
-                pinning = rate.pinning;
-            }
-            self.cpu.pinned.extend(pinning.map(|it| (worker.serial, it)));
             worker.set_rate(now - self.cpu.began, rate.cpus);
             worker.process.set_paced(rate.is_paced);
             let is_held = rate.stop || has_lapsed;
@@ -215,26 +238,34 @@ impl Session {
         self.cpu.next_step = now + decision.next_step;
     }
 
-    /// Tells the governor for whom the node has been working, and for whom it waits.
-    fn report_own_work(&mut self, now: Instant) {
-        let State { governor, spending, on_errands, began, .. } = &mut self.cpu;
-        for (tenant, time) in self.node.tenants.take_times() {
-            spending.count_timed(tenant, time);
-            governor.note_timed_work(now - *began, tenant, time);
+    fn look_for_strangers(&mut self, now: Instant) -> bool {
+        let State { strangers, has_strangers, spent, began, .. } = &mut self.cpu;
+        let read_explained = || {
+            let workers = self.jobs.values().filter_map(|it| it.worker.as_ref());
+            let used = workers.map(|it| it.process.cpu_time()).chain(spent.values().copied());
+            // Nobody counts the time in which the kernel frees a worker's memory, or a tunnel carries moves.
+            (self.overhead.dying.is_empty() && !self.moves.has_right_of_way()).then_some(())?;
+            Some(headroom::own_or_unused_time()? + used.sum::<Duration>())
+        };
+        let are_present = strangers.are_present(now - *began, read_explained);
+        match (std::mem::replace(has_strangers, are_present), are_present) {
+            (false, true) => tracing::info!(
+                "other programs are busy on its cores, so this node paces its workers"
+            ),
+            (true, false) => tracing::info!("this node has its cores to itself again"),
+            _ => {}
         }
-        spending.report_to(governor, now);
-        on_errands.retain(|key| self.threads.get(key).is_some_and(|it| it.copy.duty.is_some()));
-        for key in on_errands.iter() {
-            governor.note_awaited(now - *began, self.jobs[&key.job].job.tenant);
-        }
+        are_present
     }
 
-    /// Sees that the thread's worker is not kept from the cores while its errand lasts.
-    pub fn await_worker_of(&mut self, key: ThreadKey) {
-        self.cpu.on_errands.insert(key);
-        if self.cpu.governor.note_awaited(self.cpu.uptime(), self.jobs[&key.job].job.tenant) {
-            self.cpu.step_now();
+    /// Tells the governor for whom the node has been working.
+    fn report_own_work(&mut self, now: Instant) {
+        let State { governor, spending, .. } = &mut self.cpu;
+        for (tenant, time) in self.node.tenants.take_times() {
+            spending.count_timed(tenant, time);
+            governor.note_timed_work(tenant, time);
         }
+        spending.report_to(governor, now);
     }
 
     /// Brings up to date what is known of each worker's threads, for a report.
@@ -243,7 +274,12 @@ impl Session {
             if let Some(worker) = &mut hosted.worker {
                 let sample = sample(self.cpu.began.elapsed(), &hosted.job, worker);
                 worker.meter.read(self.cpu.began.elapsed(), sample, worker.process.thread_times());
+                worker.stillness.watch(&worker.process);
             }
+        }
+        if self.cpu.offers_all_cores {
+            let workers = self.jobs.values().filter_map(|it| it.worker.as_ref());
+            self.cpu.control_time.read(self.cpu.began.elapsed(), workers.map(|it| &it.process));
         }
     }
 
@@ -263,13 +299,15 @@ impl Session {
             charged_timed: self.cpu.governor.charged_timed(),
             unsaved: Vec::new(),
             undelivered: self.cpu.governor.undelivered(),
-            cores: headroom::core_times(self.node.spec.cpus),
+            cores: headroom::core_times(self.node.spec.cpus, self.cpu.control_time.total()),
+            spare: self.cpu.periods.spare(),
         };
         report.unsaved = self.node.unsaved_use.lock().read(lease_clock(), report.served());
         report
     }
 
     pub fn on_cpu_advice(&mut self, CpuAdvice { weights, expected, saved_ago }: CpuAdvice) {
+        self.node.tenants.arbiter().inspect(|it| it.set_weights(&weights));
         self.cpu.set_weights(weights);
         self.cpu.governor.set_expected(expected);
         if let Some(ago) = saved_ago {
@@ -304,7 +342,6 @@ fn sample(now: Duration, job: &Job, worker: &mut Running) -> Sample {
         waits: load.waits,
         moves: worker.moves,
         threads: worker.threads as u64,
-        is_in_cgroup: worker.process.is_in_cgroup(),
     };
     worker.demand_check.check(now, said, || worker.process.queued_time())
 }

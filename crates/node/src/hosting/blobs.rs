@@ -15,13 +15,15 @@ use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::io::{self, Write};
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicBool};
 use std::time::{Duration, Instant};
+use tidewater_model::late::LateFile;
 use tidewater_model::{Digest, Job, JobId};
 use tidewater_protocol::wire::control::{Reply, Request};
 use tidewater_protocol::wire::peer;
 use tidewater_storage::{BlobWriter, Blobs};
 use tidewater_worker::host::{Checksums, ChecksumsBuilder, JobFile};
+use tokio::sync::broadcast;
 use tokio::task::spawn_blocking;
 
 const PIECE_BYTES: u32 = 512 << 10;
@@ -39,13 +41,24 @@ const SCRUB_BYTES_PER_S: u64 = 16 << 20;
 const SUSPECTED_FOR: Duration = Duration::from_secs(600);
 
 /// It is locked during a check. Whoever holds a clone is using the blob.
-type Loan = Arc<tokio::sync::Mutex<Checked>>;
+pub type Loan = Arc<tokio::sync::Mutex<Checked>>;
 
 #[derive(Default)]
-struct Checked {
+pub struct Checked {
     /// When the last check began that found or made the blob whole.
     at: Option<Instant>,
     checksums: Checksums,
+    /// A worker has found that this copy is a program which never reads the time stamp counter.
+    spares_counter: Arc<AtomicBool>,
+}
+
+/// How a blob is copied.
+#[derive(Clone, Copy)]
+enum Haste {
+    /// It has at least so many bytes.
+    Usual(u64),
+    /// It is one piece, and a thread waits for it. So it comes straight from the controllers, and is not synced.
+    Awaited,
 }
 
 pub struct Library {
@@ -58,6 +71,8 @@ pub struct Library {
     found_damage_at: Arc<Mutex<Option<Instant>>>,
     /// When each job's worker was last believed about damage.
     claims: Mutex<HashMap<JobId, Instant>>,
+    /// Tells of each copy that this disk would not take, and why.
+    unstorable: broadcast::Sender<(Digest, String)>,
 }
 
 /// A job's files, which stay on disk for as long as this is held.
@@ -66,6 +81,8 @@ pub struct Files {
     pub program: JobFile,
     pub inputs: Vec<JobFile>,
     pub remote: Option<crate::stores::Cache>,
+    /// All jobs that run this copy of the program share it.
+    pub spares_counter: Arc<AtomicBool>,
     _loans: Vec<Loan>,
 }
 
@@ -94,6 +111,7 @@ impl Library {
             removing: Mutex::default(),
             found_damage_at: Arc::default(),
             claims: Mutex::default(),
+            unstorable: broadcast::Sender::new(64),
         }
     }
 
@@ -111,20 +129,58 @@ impl Library {
     /// Keeps trying until it has them all. Those that are `doubted` are read back first.
     pub async fn fetch(&self, node: &Arc<Node>, job: &Job, doubted: bool) -> Files {
         let spec = &job.spec;
-        let doubted_at = (doubted || self.has_found_damage_lately()).then(Instant::now);
-        let doubted_at = doubted_at.or(self.claims.lock().get(&job.id).copied());
+        let doubted_at = self.doubted_at(job.id, doubted);
         let inputs = spec.inputs.iter().map(|input| (input.digest, input.bytes));
         let blobs = std::iter::once((spec.program, 0)).chain(inputs);
-        let borrowing: Vec<_> =
-            blobs.map(|(digest, bytes)| self.borrow(node, digest, bytes, doubted_at)).collect();
-        let (_loans, mut inputs): (_, Vec<_>) =
+        let borrowing: Vec<_> = blobs
+            .map(|(digest, bytes)| self.borrow(node, digest, Haste::Usual(bytes), doubted_at))
+            .collect();
+        let (loans, mut inputs): (Vec<_>, Vec<_>) =
             stream::iter(borrowing).buffered(FILES_AT_ONCE).unzip().await;
+        let (program, spares_counter) = inputs.remove(0);
+        let inputs = Vec::from_iter(inputs.into_iter().map(|(file, _)| file));
         let remote =
             if spec.has_remote_inputs { Some(node.caches.open(node, job).await) } else { None };
         if let Some(cache) = &remote {
             cache.prepare(node).await;
         }
-        Files { _loans, program: inputs.remove(0), inputs, remote }
+        Files { _loans: loans, program, inputs, remote, spares_counter }
+    }
+
+    /// The same for one late file.
+    pub async fn fetch_late(
+        &self,
+        node: &Arc<Node>,
+        job: JobId,
+        file: &LateFile,
+    ) -> (Loan, JobFile) {
+        let haste = if file.bytes <= PIECE_BYTES.into() {
+            Haste::Awaited
+        } else {
+            Haste::Usual(file.bytes)
+        };
+        let doubted_at = self.doubted_at(job, false);
+        let (loan, (file, _)) = self.borrow(node, file.digest, haste, doubted_at).await;
+        (loan, file)
+    }
+
+    /// Returns once this disk has failed to take the blob, and says why.
+    pub async fn refusal_of(&self, digest: Digest) -> String {
+        let mut refusals = self.unstorable.subscribe();
+        loop {
+            tokio::select! {
+                refusal = refusals.recv() => if let Ok((of, why)) = refusal && of == digest {
+                    return why;
+                },
+                () = self.disk.hung() => return "the disk does not answer".into(),
+            }
+        }
+    }
+
+    /// A copy that has not been checked since then must be read back.
+    fn doubted_at(&self, job: JobId, doubted: bool) -> Option<Instant> {
+        let now = (doubted || self.has_found_damage_lately()).then(Instant::now);
+        now.or(self.claims.lock().get(&job).copied())
     }
 
     fn loan(&self, digest: Digest) -> Loan {
@@ -137,20 +193,21 @@ impl Library {
         &self,
         node: &Arc<Node>,
         digest: Digest,
-        least_bytes: u64,
+        haste: Haste,
         doubted_at: Option<Instant>,
-    ) -> (Loan, JobFile) {
+    ) -> (Loan, (JobFile, Arc<AtomicBool>)) {
         let loan = self.loan(digest);
         let mut checked = loan.lock().await;
         let began = Instant::now();
         let is_trusted = checked.at > doubted_at && self.size_of(digest).await.is_some();
         if !is_trusted && !self.read_back(digest, &mut checked).await {
-            let checksums = self.copy_from_anywhere(node, digest, least_bytes).await;
-            *checked = Checked { at: Some(began), checksums };
+            let checksums = self.copy_from_anywhere(node, digest, haste).await;
+            *checked = Checked { at: Some(began), checksums, ..Checked::default() };
         }
         let file = JobFile { path: self.blobs.path(digest), checksums: checked.checksums.clone() };
+        let spares_counter = checked.spares_counter.clone();
         drop(checked);
-        (loan, file)
+        (loan, (file, spares_counter))
     }
 
     async fn size_of(&self, digest: Digest) -> Option<u64> {
@@ -183,7 +240,7 @@ impl Library {
         let Ok(Some(checksums)) = spawn_blocking(move || disk.time_steps(check)).await else {
             return false;
         };
-        *checked = Checked { at: Some(began), checksums };
+        (checked.at, checked.checksums) = (Some(began), checksums);
         true
     }
 
@@ -191,13 +248,15 @@ impl Library {
         &self,
         node: &Arc<Node>,
         digest: Digest,
-        least_bytes: u64,
+        haste: Haste,
     ) -> Checksums {
-        if let Some(checksums) = self.copy_from_peer(node, digest, least_bytes).await {
+        if let Haste::Usual(least_bytes) = haste
+            && let Some(checksums) = self.copy_from_peer(node, digest, least_bytes).await
+        {
             return checksums;
         }
         loop {
-            match self.copy_from_controllers(node, digest).await {
+            match self.copy_from_controllers(node, digest, haste).await {
                 Ok(checksums) => return checksums,
                 Err(error) => Self::on_failed_copy(node, digest, error).await,
             }
@@ -211,6 +270,7 @@ impl Library {
         if !spawn_blocking(move || sweeper.library.make_room()).await.unwrap_or(false)
             && let Some(session) = &*node.session.lock()
         {
+            _ = node.library.unstorable.send((digest, error.to_string()));
             session.post(move |session| session.on_unstorable_file(digest, &error));
         }
     }
@@ -234,13 +294,18 @@ impl Library {
                 _ => Err(io::Error::other("it has no copy")),
             }
         };
-        let copied = self.copy(digest, piece).await;
+        let copied = self.copy(digest, Haste::Usual(least_bytes), piece).await;
         copied
             .inspect_err(|error| tracing::info!("cannot copy {digest} from {source}: {error}"))
             .ok()
     }
 
-    async fn copy_from_controllers(&self, node: &Node, digest: Digest) -> io::Result<Checksums> {
+    async fn copy_from_controllers(
+        &self,
+        node: &Node,
+        digest: Digest,
+        haste: Haste,
+    ) -> io::Result<Checksums> {
         let ask = |offset, is_doubted| async move {
             let request = Request::ReadBlob { digest, offset, len: PIECE_BYTES, is_doubted };
             node.controllers.read_blob(&request).await
@@ -253,7 +318,7 @@ impl Library {
                 }
             }
         };
-        let copied = self.copy(digest, piece).await;
+        let copied = self.copy(digest, haste, piece).await;
         if copied.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
             // A controller whose copy has rotted then fetches another.
             ask(0, true).await;
@@ -265,6 +330,7 @@ impl Library {
     async fn copy<Piece>(
         &self,
         digest: Digest,
+        haste: Haste,
         piece: impl Fn(u64) -> Piece,
     ) -> io::Result<Checksums>
     where
@@ -291,7 +357,11 @@ impl Library {
         }
         let disk = self.disk.clone();
         let writer = writer.0.take().expect("it is unfinished");
-        spawn_blocking(move || disk.time(|| writer.finish())).await??;
+        let finish = move || match haste {
+            Haste::Usual(_) => writer.finish(),
+            Haste::Awaited => writer.finish_unsynced(),
+        };
+        spawn_blocking(move || disk.time(finish)).await??;
         Ok(checksums.finish())
     }
 

@@ -165,6 +165,7 @@ impl Session {
         watermark: Watermark,
     ) {
         self.attach_memory(key);
+        self.note_program_searched(key.job);
         self.begin_loading(key);
         self.count_landed_mail(key);
         self.end_reservation_of_mappings(key);

@@ -51,6 +51,7 @@ pub struct Hosted {
     pub files: Option<Files>,
     fetch: Fetch,
     pub worker: Option<Running>,
+    pub time: crate::cpu::thread_time::JobClock,
     pub claims: Claims,
     /// Another node has offered one of its threads.
     pub was_offered: bool,
@@ -123,6 +124,7 @@ impl Session {
                 files: None,
                 fetch,
                 worker: None,
+                time: Default::default(),
                 claims: Claims::default(),
                 was_offered: false,
             }

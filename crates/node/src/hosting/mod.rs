@@ -11,6 +11,7 @@ pub mod claims;
 pub mod ending;
 pub mod events;
 pub mod jobs;
+mod late_files;
 pub mod loans;
 pub mod resident;
 pub mod senders;

@@ -26,6 +26,8 @@ pub struct Resident {
     /// shows that someone else accounts for it.
     pub quota: Amount,
     pub alarm: Option<Instant>,
+    /// The state in which its job's clock counts it.
+    pub counted_state: Option<tidewater_model::thread_time::State>,
     pub copy: LocalCopy,
 }
 
@@ -181,6 +183,7 @@ impl Session {
             owner: None,
             quota: Amount::ZERO,
             alarm: None,
+            counted_state: None,
             copy: LocalCopy::blank(),
         });
     }
@@ -283,6 +286,7 @@ impl Session {
         self.claim_extents(key, Vec::new());
         self.stop_waiting_for_room(key);
         let copy = std::mem::replace(&mut self.thread(key).copy, LocalCopy::blank());
+        self.count_state(key, None);
         if copy.suspension.is_paused() {
             // Somebody waits for its memory.
             self.sync.request();
@@ -297,6 +301,7 @@ impl Session {
     }
 
     pub fn forget(&mut self, key: ThreadKey) {
+        self.count_state(key, None);
         let thread = self.threads.remove(&key).expect("the thread is resident");
         self.cancel_alarm(key, thread.alarm);
         let hosted = self.hosted(key.job);
@@ -316,7 +321,9 @@ impl Session {
             self.stir_at(key, when);
         }
         if phase == Phase::Starting && held_back.is_none() {
-            self.start(key);
+            if !self.puts_off(key) {
+                self.start(key);
+            }
         } else if live && !self.thread(key).copy.is_packed() {
             self.lower_peak(key);
             self.serve_chunks(key, now);

@@ -47,6 +47,17 @@ impl Session {
         }
     }
 
+    /// The job's threads have run here, and now wait for a late file that this disk will not take. They are restored elsewhere.
+    pub fn on_unstorable_late_file(&mut self, job: JobId, what: String) {
+        let Some(serial) = self.worker(job).map(|it| it.serial) else { return };
+        self.become_unfit(job, &what);
+        self.handle.post_after(REPORT_FIRST, move |session| {
+            if session.worker(job).is_some_and(|it| it.serial == serial) {
+                session.kill_late_worker(job, &format!("waits in vain, since this node {what}"));
+            }
+        });
+    }
+
     /// No thread of the job may have run in its present worker. `what` follows the node's name in a sentence.
     pub fn give_job_back(&mut self, job: JobId, what: String) {
         tracing::warn!(%job, "this node {what}; it gives back the threads of job {job}");

@@ -13,6 +13,7 @@ use crate::memory::unread;
 use crate::memory::warden::{Dropping, Scales};
 use crate::session::{Handle, Session};
 use std::collections::HashMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use tidewater_model::{Extent, JobId, ThreadId, ThreadKey};
 use tidewater_protocol::entry::Op;
@@ -23,6 +24,8 @@ use tidewater_worker::host::{Owner, Receiver, Sender, Setup, Worker};
 type ProcessId = (JobId, Owner, u64);
 
 pub struct Running {
+    /// Its processes' seats, if the node has an arbiter.
+    tickets: HashMap<Owner, crate::cpu::arbiter::Ticket>,
     pub process: Worker,
     pub senders: Senders,
     /// That of its first process.
@@ -34,6 +37,7 @@ pub struct Running {
     pub meter: tidewater_scheduler::Meter,
     pub demand_check: crate::cpu::demand_check::DemandCheck,
     pub mail_room: mail_room::Room,
+    pub stillness: crate::replicas::saves::Stillness,
     pub stall_watch: crate::memory::stalls::Watch,
     pub links: crate::messages::direct::Links,
     /// For each thread, the `Drop`s not yet answered. Until then, its events are a former copy's.
@@ -49,11 +53,13 @@ pub struct Running {
 impl Running {
     fn new(process: Worker, serial: u64) -> Self {
         Self {
+            tickets: HashMap::new(),
             process,
             senders: Senders::default(),
             serial,
             threads: 0,
             stop: Stop::default(),
+            stillness: Default::default(),
             stall_watch: Default::default(),
             moves: 0,
             meter: Default::default(),
@@ -112,7 +118,9 @@ impl Session {
             (self.serial(), self.handle.clone(), self.fence.deadline());
         let is_fenced = self.fence.is_fenced();
         let timer_slack = crate::cpu::timer_slack(self.node.spec.cpus);
-        let runners = if owner.is_some() { 1 } else { self.node.spec.cpus.ceil() as usize };
+        let (spec, cores) = (&self.jobs[&job].job.spec, self.node.spec.cpus.ceil() as usize);
+        let runners =
+            if owner.is_some() || spec.is_wide() { cores.min(spec.cpus as usize) } else { cores };
         let short_slices = crate::cpu::wants_short_slices(self.node.spec.cpus);
         let anchor = self.node.clock.steady().anchor();
         let (clock_origin, machine) = (self.node.clock.origin(), self.node.spec.machine.clone());
@@ -123,16 +131,16 @@ impl Session {
         let tenant = self.hosted(job).job.tenant;
         let mut own = self.jobs.values().filter(|hosted| hosted.job.tenant == tenant);
         let backlogs = own.find_map(|it| it.worker.as_ref()?.senders.backlogs());
-        // A worker's word is taken only for tasks of its own array.
-        let array = self.jobs[&job].job.reference().job;
-        let mut tasks = self.jobs.values().filter(|hosted| hosted.job.reference().job == array);
-        let spares_counter =
-            tasks.any(|it| it.worker.as_ref().is_some_and(|it| it.process.spares_counter()));
-        let cgroup = self.node.tenants.workers_entrance(tenant);
         let node = self.node.clone();
         let hosted = self.hosted(job);
         let files = hosted.files.as_ref().ok_or(std::io::Error::other("its files are missing"))?;
         let remote = files.remote.as_ref().map(|cache| cache.connect(&node, job)).transpose()?;
+        let late = hosted
+            .job
+            .spec
+            .has_view()
+            .then(|| super::late_files::connect(&node, job))
+            .transpose()?;
         let setup = Setup {
             exe: "/proc/self/exe".into(),
             job: &hosted.job,
@@ -140,11 +148,12 @@ impl Session {
             program: &files.program,
             inputs: &files.inputs,
             remote: remote.as_ref(),
+            late: late.as_ref(),
             runners,
             timer_slack,
             short_slices,
-            spares_counter,
-            cgroup,
+            spares_counter: files.spares_counter.load(Relaxed),
+            arbiter: node.tenants.arbiter().map(|it| it.setup()),
             backlogs: backlogs.unwrap_or_default(),
         };
         let (worker, (sender, receiver)) = match &mut hosted.worker {
@@ -159,6 +168,11 @@ impl Session {
                 (none.insert(Running::new(process, serial)), (sender, receiver))
             }
         };
+        if let Some((arbiter, runners)) =
+            node.tenants.arbiter().zip(worker.process.runners_of(owner))
+        {
+            worker.tickets.insert(owner, arbiter.seat(tenant, job, runners));
+        }
         worker.process.set_clock_origin(clock_origin);
         worker.process.set_anchor(anchor);
         worker.process.set_machine(&machine);
@@ -184,7 +198,19 @@ impl Session {
             worker.dropping.remove(&key.thread).map_or(0, |it| it.charge_bytes);
         if self.threads.get(&key).is_none_or(|thread| !thread.copy.in_worker) {
             worker.senders.remove(key.thread);
+            worker.tickets.remove(&Some(key.thread));
             worker.process.end_process(key.thread);
+        }
+    }
+
+    /// The job's worker has started, so later ones need not search the same program.
+    pub fn note_program_searched(&self, job: JobId) {
+        let hosted = &self.jobs[&job];
+        if let Some((files, worker)) = hosted.files.as_ref().zip(hosted.worker.as_ref())
+            && !files.spares_counter.load(Relaxed)
+            && worker.process.spares_counter()
+        {
+            files.spares_counter.store(true, Relaxed);
         }
     }
 
@@ -252,7 +278,9 @@ impl Session {
 
     pub fn end_worker(&mut self, job: JobId) {
         self.shrink_mail_room(job, 0);
+        self.account_time_of(job);
         let Some(hosted) = self.jobs.get_mut(&job) else { return };
+        hosted.time.forget_worker();
         if let Some(worker) = hosted.worker.take() {
             self.cpu.on_worker_ended(hosted.job.tenant, &worker.process);
             self.past_totals.entry(job).or_default().add(&worker.process, hosted.peak_bytes);

@@ -36,11 +36,10 @@ impl Resident {
 }
 
 impl Session {
-    /// A thread keeps its reserve for as long as it may run, and a rollback may revive a coupled rank.
+    /// A rank that a rollback revives has kept its quota, and finds its room as a lost one does.
     pub fn least_charge(&self, key: ThreadKey, has_exited: bool) -> u64 {
-        let (job, entry) = (&self.jobs[&key.job].job, self.threads[&key].entry.as_ref());
-        let is_over = has_exited && entry.is_some_and(|it| it.committed().is_none());
-        if is_over { job.bare_bytes() } else { job.birth_bytes }
+        let job = &self.jobs[&key.job].job;
+        if has_exited { job.exited_bytes() } else { job.birth_bytes }
     }
 
     /// To 0, if the thread has exited.

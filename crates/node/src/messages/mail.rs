@@ -173,6 +173,20 @@ impl Session {
             .filter(|(node, _)| *node != self.seat.node && self.roster.live(*node).is_some())
     }
 
+    /// If the thread has retired, only the node `wrong` has been told so, and the sender here would wait to send again.
+    pub fn on_misdirected(
+        &mut self,
+        key: ThreadKey,
+        wrong: NodeId,
+        better: Option<(NodeId, Epoch)>,
+    ) {
+        let was_known = self.locations.get(key).is_some();
+        self.locations.correct(key, wrong, better);
+        if was_known && self.locations.get(key).is_none() {
+            self.mail.unrouted.entry(key).or_default();
+        }
+    }
+
     pub fn send_lookups(&mut self) {
         if self.mail.looking_up || self.mail.unrouted.is_empty() {
             return;

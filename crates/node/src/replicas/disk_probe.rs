@@ -8,6 +8,7 @@ use rustix::io::Errno;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::{fs::File, io, path::Path, time::Duration};
+use tidewater_protocol::wire::control::DiskSpace;
 
 const PROBE_EVERY: Duration = Duration::from_secs(5);
 
@@ -17,12 +18,14 @@ pub async fn keep_probing(node: Arc<Node>) {
         tokio::time::sleep(PROBE_EVERY).await;
         let node = node.clone();
         let _ = tokio::task::spawn_blocking(move || {
-            let outcome = match node.chains.keys().is_empty() && node.volumes.names().is_empty() {
+            let is_empty = node.chains.keys().is_empty() && node.volumes.names().is_empty();
+            let outcome = match is_empty {
                 true => Ok(()),
                 false => node.disk.time(|| probe(&node.dir).and_then(|()| look_for_files(&node))),
             };
-            if node.is_disk_crowded.load(Relaxed) {
-                measure_crowding(&node);
+            match is_empty {
+                true => *node.disk_space.lock() = None,
+                false => measure_space(&node),
             }
             let failure = outcome.err().filter(is_the_disks_fault);
             let was_failing = node.is_disk_failing.swap(failure.is_some(), Relaxed);
@@ -36,12 +39,12 @@ pub async fn keep_probing(node: Arc<Node>) {
     }
 }
 
-/// A checkpoint needs as much room again to be replaced, and more copies come before others hear of this. It blocks.
-pub fn measure_crowding(node: &Node) {
+/// For the next report, by which replicas are chosen. It blocks.
+pub fn measure_space(node: &Node) {
     let heap = node.dir.join("chains/heap");
     if let (Ok(held), Ok(disk)) = node.disk.time(|| (heap.metadata(), rustix::fs::statvfs(&heap))) {
-        node.is_disk_crowded
-            .store(3 * held.blocks() * 512 > disk.f_bavail * disk.f_frsize, Relaxed);
+        let (checkpoint_bytes, free_bytes) = (held.blocks() * 512, disk.f_bavail * disk.f_frsize);
+        *node.disk_space.lock() = Some(DiskSpace { checkpoint_bytes, free_bytes });
     }
 }
 

@@ -177,7 +177,7 @@ impl Intake {
         let commit = |finished| node.disk.time(|| node.chains.commit(finished));
         let answers = act_on_allowed(finished, allowed, Refusal::Fenced, commit);
         if answers.iter().any(Result::is_ok) {
-            super::disk_probe::measure_crowding(node);
+            super::disk_probe::measure_space(node);
         }
         let committed = keys.into_iter().zip(answers).chain(self.refused);
         let mut committed = Committed::from_iter(committed);

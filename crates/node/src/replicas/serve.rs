@@ -43,7 +43,7 @@ pub async fn take_saves(
             }
             deposit => {
                 is_over = matches!(deposit, Deposit::Commit(_));
-                spool.take(deposit, &[]).await;
+                spool.take(deposit).await;
             }
         }
     }

@@ -4,15 +4,17 @@ use super::turns::Kind;
 use crate::Node;
 use crate::volumes::read::read_chunk;
 use bytes::Bytes;
-use futures::stream::{self, StreamExt};
-use std::sync::Arc;
-use tidewater_model::objects::StoreError;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use std::{ops::Range, sync::Arc};
+use tidewater_model::objects::{Access, Object, StoreError};
 use tidewater_objects::Location;
-use tidewater_protocol::wire::stores::StoreReply::{self, Done, Id, NoChunk};
+use tidewater_protocol::wire::stores::StoreReply::{self, Differs, Done, Id, NoChunk, Placed};
 use tidewater_protocol::wire::stores::{Source, StoreCall, StoreOp};
 use tidewater_transport::{Class, Flow};
 
 const CHUNKS_AT_ONCE: usize = 2;
+/// The most that is asked of a store at once.
+const RANGE_BYTES: usize = 4 << 20;
 
 pub async fn answer(node: Arc<Node>, call: StoreCall) -> Result<StoreReply, StoreError> {
     let flow = Flow { tenant: call.tenant, weight: 1.0, class: Class::Checkpoint };
@@ -42,7 +44,7 @@ async fn carry_out(
         StoreOp::List { most, unchanged_since } => {
             let tenants = node.tenants.clone();
             let location = location.paid_by(Arc::new(move |work| {
-                let _charged = tenants.work_for(flow.tenant);
+                let _charged = tenants.work_unbroken_for(flow.tenant);
                 work()
             }));
             location.list(most, unchanged_since).await.map(StoreReply::Objects)
@@ -52,35 +54,70 @@ async fn carry_out(
         StoreOp::CheckMoved { from } => location.check_moved(from).await.and(Ok(Done)),
         StoreOp::Mounts => location.mounts().map(StoreReply::Mounts),
         StoreOp::CleanUp => location.clean_up(writer?).await.and(Ok(Done)),
-        StoreOp::Begin { mode } => location.begin(writer?, mode).await.map(Id),
-        StoreOp::Complete { upload, parts, folder_modes, modified_ns } => {
-            let is_published = location.complete(upload, parts, folder_modes, modified_ns).await?;
-            Ok(if is_published { Done } else { StoreReply::NameTaken })
+        StoreOp::Begin(draft) => location.begin(writer?, draft).await.map(Id),
+        StoreOp::Complete { upload, parts, draft, displaced } => {
+            location.complete(writer?, upload, parts, draft, displaced).await.map(Placed)
+        }
+        StoreOp::Remove { upload, displaced } => {
+            location.remove(upload, displaced).await.map(Placed)
         }
         StoreOp::Abort { upload } => location.abort(upload).await.and(Ok(Done)),
         StoreOp::Resolve => location.resolve().await.map(StoreReply::Destination),
         StoreOp::MakeFolder { modes } => location.make_folder(writer?, modes).await.and(Ok(Done)),
-        StoreOp::Maker => location.maker().await.map(StoreReply::Maker),
+        StoreOp::Look => location.look().await.map(StoreReply::Found),
         StoreOp::PutPart { upload, nth, offset, contents } => {
-            match gather(node, flow, contents).await {
+            match gather(node, flow, &call.access, contents).await? {
                 Some(contents) => location.put_part(upload, nth, offset, contents).await.map(Id),
                 None => Ok(NoChunk),
             }
         }
+        StoreOp::Compare { object, offset, contents } => {
+            let Some(ours) = gather(node, flow, &call.access, contents).await? else {
+                return Ok(NoChunk);
+            };
+            let (ours, start) = (ours.concat(), offset as usize);
+            let theirs = read_object(&call.access, &object, start..start + ours.len()).await?;
+            Ok(if ours == theirs { Done } else { Differs })
+        }
     }
 }
 
-async fn gather(node: &Arc<Node>, flow: Flow, sources: Vec<Source>) -> Option<Vec<Bytes>> {
-    let read = async |source| match source {
-        Source::Bytes(bytes) => Some(bytes),
-        Source::Zeros(len) => Some(vec![0; len].into()),
-        Source::Chunk(copies, id, range) => {
-            let chunk = read_chunk(node, flow, &copies, id).await.ok()??;
-            let mut bytes = chunk.get(range.start..).unwrap_or_default().to_vec();
-            bytes.resize(range.len(), 0);
-            Some(bytes.into())
-        }
+/// `None` if no replica gives one of the chunks.
+async fn gather(
+    node: &Arc<Node>,
+    flow: Flow,
+    access: &Access,
+    sources: Vec<Source>,
+) -> Result<Option<Vec<Bytes>>, StoreError> {
+    let read = async |source| {
+        Ok(match source {
+            Source::Bytes(bytes) => Some(bytes),
+            Source::Zeros(len) => Some(vec![0; len].into()),
+            Source::Chunk(copies, id, range) => {
+                read_chunk(node, flow, &copies, id).await.ok().flatten().map(|chunk| {
+                    let mut bytes = chunk.get(range.start..).unwrap_or_default().to_vec();
+                    bytes.resize(range.len(), 0);
+                    bytes.into()
+                })
+            }
+            Source::Object(object, range) => {
+                Some(read_object(access, &object, range).await?.into())
+            }
+        })
     };
-    let pieces: Vec<_> = stream::iter(sources).map(read).buffered(CHUNKS_AT_ONCE).collect().await;
-    pieces.into_iter().collect()
+    let pieces = stream::iter(sources).map(read).buffered(CHUNKS_AT_ONCE);
+    pieces.try_collect::<Vec<_>>().await.map(|pieces| pieces.into_iter().collect())
+}
+
+async fn read_object(
+    access: &Access,
+    object: &Object,
+    range: Range<usize>,
+) -> Result<Vec<u8>, StoreError> {
+    let (location, mut bytes) = (Location::open(access, &object.url)?, Vec::new());
+    for start in range.clone().step_by(RANGE_BYTES) {
+        let end = range.end.min(start + RANGE_BYTES);
+        bytes = location.read(object.clone(), start as u64..end as u64, bytes).await?;
+    }
+    Ok(bytes)
 }

@@ -128,13 +128,14 @@ impl Fetcher {
             let task = spawn_local(self.clone().fetch(range));
             task.map(|done| done.expect("a panic ends the process")).boxed_local().shared()
         };
-        let fetch = self.fetches.borrow_mut().entry(range).or_insert_with(start).clone();
-        match fetch.await {
-            Ok(copy) => copy,
-            Err(error) => loop {
-                self.report(job, error.clone()).await;
-                sleep(LOOK_EVERY).await;
-            },
+        // A refusal fails the job, but a replay for its files still needs the range, and the store may be mended.
+        loop {
+            let fetch = self.fetches.borrow_mut().entry(range).or_insert_with(start).clone();
+            match fetch.await {
+                Ok(copy) => return copy,
+                Err(error) => self.report(job, error).await,
+            }
+            sleep(LOOK_EVERY).await;
         }
     }
 

@@ -138,6 +138,7 @@ pub struct Errand {
     pub tenant: TenantId,
     /// The thread's job recovered as a whole when this began, so its ranks wait for one another.
     pub is_coupled: bool,
+    pub is_wide: bool,
     /// What the thread counted for against its quota then.
     granted_bytes: u64,
     ticket: u64,
@@ -202,6 +203,7 @@ impl Errand {
             let copy = &mut session.thread(key).copy;
             copy.frozen = Some(purpose);
             copy.freezes.push_back((ticket, purpose));
+            session.recount_state(key);
             session.command(key, Command::Freeze(purpose));
         })
         .await
@@ -364,9 +366,9 @@ impl Errand {
 
 impl Session {
     pub fn begin_errand(&mut self, key: ThreadKey, kind: Kind) -> Errand {
-        self.await_worker_of(key);
         let (ticket, session) = (self.serial(), self.handle.clone());
         let (tenant, pool) = (self.hosted(key.job).job.tenant, self.node.pool.clone());
+        let is_wide = self.hosted(key.job).job.spec.is_wide();
         let Resident { entry, copy, .. } = self.thread(key);
         let is_coupled = entry.as_ref().is_some_and(|entry| entry.committed().is_some());
         assert!(copy.duty.is_none(), "a thread has one errand at a time");
@@ -375,7 +377,18 @@ impl Session {
         copy.tracker.lock().ticket = ticket;
         let granted_bytes = copy.quota_bytes();
         let (tracker, copying) = (copy.tracker.clone(), copy.tracker.lock().copying.clone());
-        Errand { key, tenant, is_coupled, granted_bytes, ticket, session, pool, tracker, copying }
+        Errand {
+            key,
+            tenant,
+            is_coupled,
+            is_wide,
+            granted_bytes,
+            ticket,
+            session,
+            pool,
+            tracker,
+            copying,
+        }
     }
 
     /// Ends or calls off the thread's errand, and lets the thread run if the errand had stopped it.
@@ -391,6 +404,7 @@ impl Session {
 
     pub fn thaw(&mut self, key: ThreadKey) {
         if self.thread(key).copy.frozen.take().is_some() {
+            self.recount_state(key);
             self.command(key, Command::Thaw);
             self.unpark(key);
         }
@@ -414,7 +428,7 @@ impl Session {
     }
 
     pub fn prepare_if_asked(&mut self, key: ThreadKey) {
-        let ready = self.hosted(key.job).files.is_some();
+        let ready = self.hosted(key.job).files.is_some() && !self.puts_off(key);
         let Some(Waiting::Files(extents, answer)) =
             self.take_waiting(key, |it| ready && matches!(it, Waiting::Files(..)))
         else {

@@ -8,7 +8,7 @@
 //! a tenant which has none always gets one. They start on demand, and end when they have been idle.
 
 use crate::Node;
-use crate::cpu::{Prompt, tenants::Tenants};
+use crate::cpu::{Prompt, arbiter::turns, tenants::Tenants};
 use crate::transfers::{buffers, link};
 use parking_lot::Mutex;
 use std::cell::Cell;
@@ -130,6 +130,9 @@ impl Pool {
         let start = |inbox, result: oneshot::Sender<T>| {
             send(inbox, move |load| {
                 let working = payer.as_ref().map(|it| it.work_for(tenant));
+                // It may wait for a disk, so it only goes to its tenant's core, and does not keep it.
+                turns::take_turn();
+                turns::end_turn();
                 let value = work();
                 drop(working);
                 // The caller's next piece of work should find this thread free.
@@ -227,7 +230,14 @@ struct Detached(Option<tokio::runtime::Runtime>);
 
 impl Detached {
     fn new() -> io::Result<Self> {
-        Builder::new_current_thread().enable_io().enable_time().build().map(Some).map(Self)
+        let mut builder = Builder::new_current_thread();
+        builder
+            .on_thread_park(turns::end_turn)
+            .enable_io()
+            .enable_time()
+            .build()
+            .map(Some)
+            .map(Self)
     }
 
     fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
@@ -251,7 +261,12 @@ fn send(inbox: Inbox, work: impl FnOnce(Inbox) + Send + 'static) {
 fn start_task(inbox: Inbox, task: impl AsyncFnOnce() + Send + 'static) {
     send(inbox, |load| {
         spawn_local(async move {
-            task().await;
+            let mut task = std::pin::pin!(task());
+            std::future::poll_fn(|context| {
+                turns::take_turn();
+                task.as_mut().poll(context)
+            })
+            .await;
             drop(load);
         });
     });

@@ -14,7 +14,9 @@ use tidewater_model::ThreadKey;
 use tidewater_protocol::chunks::{
     CHUNK_BYTES, ChunkId, Copies, MOST_FLUSHES, MOST_LOADS, Releases,
 };
-use tidewater_protocol::wire::chunks::{ChunkCommand, ChunkEvent, Store, VolumeOp, VolumeReply};
+use tidewater_protocol::wire::chunks::{
+    ChunkCommand, ChunkEvent, RoomRequest, Store, VolumeOp, VolumeReply,
+};
 use tidewater_protocol::wire::worker::Command;
 use tidewater_storage::Chunk;
 use tidewater_transport::Class;
@@ -31,7 +33,6 @@ pub struct Requests {
     /// Tells it from those before it. 0 until it has a task.
     serial: u64,
     stores: Vec<Store>,
-    unstored_bytes: u64,
     /// So many chunks go one at a time, since a part of a batch that was refused may fit.
     singles: usize,
     appender: Option<Box<Appender>>,
@@ -40,8 +41,7 @@ pub struct Requests {
     reclaiming: Option<ChunkId>,
     is_releasing: bool,
     /// The storage that the thread has asked after.
-    wanted_bytes: Option<u64>,
-    replaced_bytes: u64,
+    room: Option<RoomRequest>,
     /// What it still needs of the storage that is kept for it, until the leader knows.
     kept_bytes: Option<u64>,
     is_finding_room: bool,
@@ -65,7 +65,7 @@ impl Requests {
     }
 
     fn is_idle(&self) -> bool {
-        self.stores.is_empty() && self.loads.is_empty() && self.wanted_bytes.is_none()
+        self.stores.is_empty() && self.loads.is_empty() && self.room.is_none()
     }
 
     pub fn take(&mut self, event: ChunkEvent) {
@@ -73,15 +73,12 @@ impl Requests {
             self.served_at = Some(Instant::now());
         }
         match event {
-            ChunkEvent::Store { new, wanted, unstored_bytes } => {
-                self.unstored_bytes = unstored_bytes;
+            ChunkEvent::Store { new, wanted } => {
                 self.stores.retain(|store| wanted.contains(&store.ticket));
                 self.stores.extend(new);
                 self.stores.truncate(MOST_FLUSHES);
             }
-            ChunkEvent::FindRoom { wanted_bytes, replaced_bytes } => {
-                (self.wanted_bytes, self.replaced_bytes) = (Some(wanted_bytes), replaced_bytes)
-            }
+            ChunkEvent::FindRoom(request) => self.room = Some(request),
             ChunkEvent::ReturnRoom { kept_bytes } => self.kept_bytes = Some(kept_bytes),
             ChunkEvent::Load { new, wanted } => {
                 self.loads.extend(new);
@@ -176,7 +173,6 @@ impl Session {
         let count = if requests.singles > 0 { 1 } else { requests.stores.len() };
         (takes_cuts || !awaits_release).then(|| Batch {
             stores: requests.stores[..count].to_vec(),
-            unstored_bytes: requests.unstored_bytes,
             thread_bytes: copy.charge_bytes,
             takes_cuts,
             awaits_release,
@@ -245,18 +241,17 @@ impl Session {
 
     fn find_storage(&mut self, key: ThreadKey) {
         let requests = self.requests(key);
-        let Some(wanted_bytes) = requests.wanted_bytes.filter(|_| !requests.is_finding_room) else {
+        let Some(request) = requests.room.filter(|_| !requests.is_finding_room) else {
             return;
         };
         requests.is_finding_room = true;
-        let op = VolumeOp::FindRoom { wanted_bytes, replaced_bytes: requests.replaced_bytes };
         let ask = async move |owner: Owner| {
-            let free_bytes = match owner.ask(op).await {
+            let free_bytes = match owner.ask(VolumeOp::FindRoom(request)).await {
                 VolumeReply::Room { free_bytes } => Some(free_bytes),
                 _ => None,
             };
             // A program may ignore refusals, and the leader serves all tenants.
-            if free_bytes < Some(wanted_bytes) {
+            if free_bytes < Some(request.wanted_bytes) {
                 sleep(if free_bytes.is_some() { RETRY / 10 } else { RETRY }).await;
             }
             free_bytes
@@ -264,7 +259,7 @@ impl Session {
         self.work_on_chunks(key, ask, move |session, free_bytes| {
             session.requests(key).is_finding_room = false;
             if let Some(free_bytes) = free_bytes {
-                session.requests(key).wanted_bytes = None;
+                session.requests(key).room = None;
                 session.command(key, Command::Chunks(ChunkCommand::Room { free_bytes }));
             }
         });

@@ -30,8 +30,6 @@ pub struct Appender {
 
 pub struct Batch {
     pub stores: Vec<Store>,
-    /// What the thread may yet have to deliver from its memory.
-    pub unstored_bytes: u64,
     pub thread_bytes: u64,
     pub takes_cuts: bool,
     /// It has been refused, and waits for a cut to release its garbage, unless that cut has no room.
@@ -71,7 +69,7 @@ impl Appender {
         let Some(checkpoint_bytes) = batch.checkpoint_bytes(owner).await else {
             return Appended::TryAgain;
         };
-        let (unstored_bytes, batch) = (batch.unstored_bytes, &batch.stores);
+        let batch = &batch.stores;
         let bytes = batch.iter().map(|store| u64::from(store.len)).sum();
         let fits =
             |(it, next): &(Copies, ChunkId)| next.0 + batch.len() as u64 <= it.name.id.chunks().end;
@@ -105,7 +103,7 @@ impl Appender {
         reach(Step::ChunksSynced);
         let lens = Vec::from_iter(heads.iter().flatten().map(|head| head.len));
         let next = ChunkId(first.0 + lens.len() as u64);
-        match owner.ask(VolumeOp::Commit { first, lens, unstored_bytes }).await {
+        match owner.ask(VolumeOp::Commit { first, lens }).await {
             VolumeReply::Done => *self = Self { volume: Some((copies, next)), ..Self::default() },
             reply => return self.give_up(reply),
         }

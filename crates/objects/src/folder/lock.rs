@@ -1,10 +1,10 @@
-//! Lets one task at a time look whose a name is, mark it and take it, by whichever mount each has come.
+//! Lets one job at a time look what has a name, keep that and take the name, by whichever mount each has come.
 //!
 //! The lock is a folder beside the name, with its holder's draft in it. A rename replaces only an empty folder, so:
 //! - Publishing the draft, or aborting its upload, frees the name in the same step.
 //! - A holder whose lock has been broken has no draft left to publish.
 
-use super::{PARTIAL, afresh, found, marks, set_mode};
+use super::{PARTIAL, afresh, found, open_any, set_mode};
 use cap_std::fs::{Dir, MetadataExt};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, ErrorKind};
@@ -32,22 +32,20 @@ impl<'a> NameLock<'a> {
         Self { root, upload, ready: upload.with_extension("lock"), held }
     }
 
-    /// `work` is given the draft's path. If it fails, the draft goes back to where it was.
+    /// `work` is given the draft's path. If it leaves the draft, that goes back to where it was.
     pub fn hold<T>(&self, work: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
         let root = self.root;
         let outer = root.metadata(self.held.with_file_name(""))?;
         root.create_dir_all(&self.ready)?;
         // Whoever may publish here may abort it.
-        _ = std::os::unix::fs::fchown(marks::open_any(root, &self.ready)?, None, Some(outer.gid()));
+        _ = std::os::unix::fs::fchown(open_any(root, &self.ready)?, None, Some(outer.gid()));
         set_mode(root, &self.ready, outer.mode() & 0o777 | 0o700);
         root.rename(self.upload, root, self.draft_in(&self.ready))?;
         let (folder, outcome) = match self.take() {
             Ok(()) => (&self.held, work(&self.draft_in(&self.held))),
             Err(error) => (&self.ready, Err(error)),
         };
-        if outcome.is_err() {
-            _ = root.rename(self.draft_in(folder), root, self.upload);
-        }
+        _ = root.rename(self.draft_in(folder), root, self.upload);
         _ = root.remove_dir(folder);
         outcome
     }
@@ -63,7 +61,7 @@ impl<'a> NameLock<'a> {
                 return Err(error);
             } else if began.elapsed() > PATIENCE {
                 _ = self.break_if_old();
-                return Err(io::Error::other("another task is publishing under this name"));
+                return Err(io::Error::other("another job is publishing under this name"));
             }
             std::thread::sleep(RETRY);
         }

@@ -4,8 +4,8 @@
 //! every path is resolved beneath the allowed folder, as it is opened.
 
 mod lock;
-mod marks;
 mod mounts;
+mod replacing;
 
 use crate::{Listing, versions::describe};
 use bytes::Bytes;
@@ -18,14 +18,16 @@ use rustix::io::Errno;
 use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
 use std::{fs::File, ops::Range};
-use tidewater_model::objects::{Destination, Maker, Mount, Object, StoreError, Url, Writer};
+use tidewater_model::objects::{Destination, Draft, Mount, Object, StoreError, Url, Writer};
+use tidewater_model::output_names::is_hidden_earlier;
 
 /// A writer's unfinished files lie in a folder that is named by its tag between these.
 const PARTIAL: [&str; 2] = [".tidewater-", ".partial"];
 /// Nodes with other uids may take over that folder. Nobody else can list it, or guess the names in it.
 const STAGING_MODE: u32 = 0o733;
+/// 0.3.0 noted there which folders it had made.
+const OLD_MARKS: &str = ".tidewater-marks";
 const PIECE_BYTES: usize = 64 << 10;
 const NO_WAITING: i32 = libc::O_NONBLOCK | libc::O_NOCTTY;
 
@@ -103,10 +105,12 @@ impl SharedFile {
             (Listing::default(), vec![self.url.clone()], 0);
         while let Some(folder) = folders.pop() {
             let place = mounts::place_of(&root, &self.path_of(&folder))?;
+            let found_before = found.files.len() + folders_seen;
             for entry in root.read_dir(self.path_of(&folder))? {
                 let name = entry?.file_name().into_string();
                 let name = name.map_err(|name| refusal(format!("{name:?} is not UTF-8")))?;
-                if name == marks::BESIDE
+                if name == OLD_MARKS
+                    || is_hidden_earlier(&name)
                     || name.starts_with(PARTIAL[0]) && name.ends_with(PARTIAL[1])
                 {
                     continue;
@@ -130,6 +134,11 @@ impl SharedFile {
                 if folders_seen > most {
                     return Err(refusal(format!("it holds more than {most} folders")));
                 }
+            }
+            if found.files.len() + folders_seen == found_before && folder != self.url {
+                let about = root.metadata(self.path_of(&folder))?;
+                let empty = Object { bytes: 0, ..describe(folder.clone(), &about, &place) };
+                found.add(empty, most).map_err(io::Error::other)?;
             }
             if let Some(since) = unchanged_since
                 && root.metadata(self.path_of(&folder))?.ctime() > since
@@ -160,7 +169,7 @@ impl SharedFile {
             read
         };
         read().or_else(|error| {
-            // What 8d25f939 listed has the root's inode for a place.
+            // What 0.2.0 listed has the root's inode for a place.
             let is_mounted = self.place_of_file(&root)? == place
                 || root.dir_metadata()?.ino().to_string() == place;
             Err(if is_mounted { error } else { not_mounted(&self.url) })
@@ -209,55 +218,30 @@ impl SharedFile {
                 real => Path::new(".").join(real?),
             };
             let blocked_above = match root.metadata(&real)?.is_dir() {
-                true => root.is_dir(&path).then_some(0),
+                true => root.symlink_metadata(&path).is_ok_and(|it| it.is_dir()).then_some(0),
                 false => Some(levels),
             };
             let rest = path.strip_prefix(folder).expect("it is an ancestor");
             let real = PathBuf::from_iter(real.join(rest).iter().skip(1));
             let url = real.to_str().and_then(|it| self.root.join(it).ok());
             let url = url.unwrap_or_else(|| self.url.clone());
-            return Ok(Destination { origin: mounts::origin_of(&url), url, blocked_above });
+            return Ok(Destination { url, blocked_above });
         }
         Err(not_mounted(&self.url))
     }
 
-    pub fn maker(&self) -> io::Result<Maker> {
-        let (root, path) = (self.open_root()?, self.path_of(&self.url));
-        let look = || {
-            let modified_at = afresh(&root, &path, || root.metadata(&path))?.mtime();
-            Ok(match marks::read(&root, &path)? {
-                Some(mark) => Maker::Writer { tag: None, task: mark.parse().ok(), modified_at },
-                None => Maker::Unknown { modified_at },
-            })
-        };
-        look().or_else(|error: io::Error| match error.raw_os_error() {
-            Some(libc::ENOENT | libc::ENOTDIR) => Ok(Maker::Nobody),
-            Some(libc::EACCES) => Ok(Maker::Hidden),
-            _ => Err(error),
-        })
-    }
-
-    fn mark(&self) -> Option<String> {
-        Some(self.writer.as_ref()?.task?.to_string())
-    }
-
-    /// Whether no node is known to reach `folder` over a network.
-    fn is_local(&self, root: &Dir, folder: &Path) -> io::Result<bool> {
-        let here = mounts::place_of(root, folder)?;
-        Ok(self
-            .writer
-            .iter()
-            .flat_map(|it| &it.places)
-            .chain([&here])
-            .all(|it| mounts::is_local(it)))
-    }
-
-    /// The innermost get `modes`, if they are new.
+    /// The innermost get `modes`, if they are new. Their owner can always fill them.
     fn make_folders(&self, root: &Dir, path: &Path, modes: &[u16]) -> io::Result<()> {
         let modes = modes.iter().copied().rev().chain(std::iter::repeat(0o777));
         let missing = path.ancestors().take_while(|it| !root.is_dir(it));
         Vec::from_iter(missing.zip(modes)).into_iter().rev().try_for_each(|(folder, mode)| {
-            marks::make_folder(root, folder, mode, self.is_local(root, folder)?)
+            if found(root.open_dir(folder))?.is_some() {
+                return Ok(());
+            }
+            let mode = u32::from(mode) & 0o777 | 0o700;
+            let made = root.create_dir_with(folder, DirBuilder::new().mode(mode));
+            made.or_else(|error| root.open_dir(folder).map(drop).or(Err(error)))?;
+            sync_folder(&root.open_dir(folder.with_file_name(""))?)
         })
     }
 
@@ -269,12 +253,16 @@ impl SharedFile {
     }
 
     /// An upload's id is its path. No two share one, or the first to finish could publish the other's half.
-    pub fn begin(&self, writer: Writer, mode: u16) -> io::Result<String> {
+    pub fn begin(&self, writer: Writer, draft: Draft) -> io::Result<String> {
         let path = self.staging_path(&writer).join(format!("{:032x}", rand::random::<u128>()));
-        let mode = u32::from(mode) & 0o777 | 0o600;
+        let mode = u32::from(draft.mode) & 0o777 | 0o600;
         let root = self.open_root()?;
-        open(&root, &path, OpenOptions::new().write(true).create_new(true).mode(mode))?;
-        self.mark().iter().try_for_each(|mark| marks::begin(&root, &path, mark))?;
+        match draft.link {
+            Some(target) => root.symlink(target, &path)?,
+            None => {
+                _ = open(&root, &path, OpenOptions::new().write(true).create_new(true).mode(mode))?
+            }
+        }
         Ok(path.display().to_string())
     }
 
@@ -296,37 +284,6 @@ impl SharedFile {
             file.write_all(&piece[skipped..])?;
         }
         file.sync_all().and(Ok(String::new()))
-    }
-
-    pub fn complete(
-        &self,
-        upload: String,
-        folder_modes: Vec<u16>,
-        modified_ns: Option<i64>,
-    ) -> io::Result<bool> {
-        let (root, path) = (self.open_root()?, self.path_of(&self.url));
-        let folder = path.with_file_name("");
-        // A late attempt must not even make folders.
-        root.metadata(&upload)?;
-        modified_ns.inspect(|&ns| set_modified(&root, upload.as_ref(), ns));
-        self.make_folders(&root, &folder, &folder_modes)?;
-        let is_local = self.is_local(&root, &folder)?;
-        let publish = |draft: &Path| {
-            marks::finish(&root, draft, &path, self.mark().as_deref(), is_local)?;
-            root.rename(draft, &root, &path).and(Ok(true))
-        };
-        let is_published = match self.writer.as_ref().and_then(|it| it.task) {
-            None => publish(upload.as_ref())?,
-            Some(own) => NameLock::new(&root, upload.as_ref(), &path).hold(|draft| {
-                match self.maker()? {
-                    Maker::Writer { task: Some(task), .. } if task != own => {
-                        root.remove_file(draft).and(Ok(false))
-                    }
-                    _ => publish(draft),
-                }
-            })?,
-        };
-        sync_folder(&root.open_dir(folder)?).and(Ok(is_published))
     }
 
     pub fn make_folder(&self, writer: &Writer, modes: &[u16]) -> io::Result<()> {
@@ -392,7 +349,7 @@ fn afresh<T>(root: &Dir, path: &Path, look: impl Fn() -> io::Result<T>) -> io::R
 /// NFS also remembers what a name led to before a rename, so this opens each folder above `path`, from the outermost.
 fn renew_names(root: &Dir, path: &Path) {
     let folders = Vec::from_iter(path.ancestors().skip(1).filter(|it| !it.as_os_str().is_empty()));
-    _ = folders.into_iter().rev().any(|it| matches!(found(marks::open_any(root, it)), Ok(None)));
+    _ = folders.into_iter().rev().any(|it| matches!(found(open_any(root, it)), Ok(None)));
 }
 
 /// Overrules the umask, if the file system keeps modes and this node is the owner. A folder stays set-gid.
@@ -404,13 +361,6 @@ fn set_mode(root: &Dir, path: &Path, mode: u32) {
     {
         _ = rustix::fs::fchmod(file, Mode::from_raw_mode(mode | about.mode() & libc::S_ISGID));
     }
-}
-
-/// Only if this node is the owner, too.
-fn set_modified(root: &Dir, path: &Path, unix_ns: i64) {
-    let span = Duration::from_nanos(unix_ns.unsigned_abs());
-    let time = if unix_ns < 0 { UNIX_EPOCH - span } else { UNIX_EPOCH + span };
-    _ = open(root, path, OpenOptions::new().read(true)).and_then(|file| file.set_modified(time));
 }
 
 /// One that may be written but not read cannot be opened for this, and some file systems sync no folders.
@@ -426,6 +376,10 @@ fn sync_folder(folder: &Dir) -> io::Result<()> {
         }
         synced => synced,
     }
+}
+
+fn open_any(root: &Dir, path: &Path) -> io::Result<cap_std::fs::File> {
+    root.open_with(path, OpenOptions::new().read(true).custom_flags(NO_WAITING))
 }
 
 /// Refuses all but an ordinary file, and does not wait for a pipe's other end.

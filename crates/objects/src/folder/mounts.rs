@@ -13,13 +13,6 @@ const REMOTE: [&str; 15] = [
 ];
 /// The magic numbers of FUSE, CIFS, SMB2 and 9P, which may number inodes anew at each mount.
 const RENUMBERING: [i64; 4] = [0x6573_5546, 0xff53_4d42, 0xfe53_4d42, 0x0102_1997];
-/// Those of ext4, XFS, Btrfs, ZFS, tmpfs and overlayfs, as a place begins with them.
-const LOCAL: [&str; 6] = ["ef53:", "58465342:", "9123683e:", "2fc12fc1:", "1021994:", "794c7630:"];
-
-/// Whether a node reaches the place with no network's protocol between.
-pub fn is_local(place: &str) -> bool {
-    LOCAL.iter().any(|kind| place.starts_with(kind))
-}
 
 /// Those above and below `root`. No file system is asked, so this cannot hang.
 pub fn around(root: &Url) -> io::Result<Vec<Mount>> {
@@ -35,25 +28,6 @@ pub fn around(root: &Url) -> io::Result<Vec<Mount>> {
     mounts.retain(|mount| mount.holds(root) || mount.is_inside(root));
     mounts.sort();
     Ok(mounts)
-}
-
-/// What a file is called by whichever mount it is reached. `url` must have no link in it.
-pub fn origin_of(url: &Url) -> Option<String> {
-    let table = std::fs::read("/proc/self/mountinfo").ok()?;
-    origin_in(&String::from_utf8_lossy(&table), &Path::new("/").join(url.path()))
-}
-
-fn origin_in(table: &str, path: &Path) -> Option<String> {
-    let holders = table.lines().filter_map(|line| {
-        let (mount, system) = line.split_once(" - ")?;
-        let [_, _, device, top, at, ..] = Vec::from_iter(mount.split(' '))[..] else { return None };
-        let inside = path.strip_prefix(unescape(at)).ok()?.display();
-        // Machines number their devices differently, but agree on `SERVER:/EXPORT`.
-        let source = system.split(' ').nth(1).filter(|it| it.contains(":/")).unwrap_or(device);
-        Some((at.len(), format!("{}/{inside}", unescape(&format!("{source}/{top}")))))
-    });
-    let (_, origin) = holders.max_by_key(|(depth, _)| *depth)?;
-    Some(Vec::from_iter(origin.split('/').filter(|it| !it.is_empty())).join("/"))
 }
 
 fn unescape(field: &str) -> String {
@@ -112,15 +86,4 @@ fn top_of(root: &Dir, path: &Path) -> io::Result<(Dir, usize)> {
         }
     }
     Ok((mount, depth))
-}
-
-#[test]
-fn a_file_has_one_origin_by_any_mount() {
-    let table = "1 0 8:1 / / rw - ext4 /dev/sda1 rw
-2 1 0:40 / /all rw - nfs4 nas:/lab rw
-3 1 0:41 / /runs rw shared:7 - nfs4 nas:/lab/runs rw
-4 1 8:1 /runs /bound rw - ext4 /dev/sda1 rw";
-    let origins =
-        ["/all/runs/a", "/runs/a", "/bound/a"].map(|it| origin_in(table, it.as_ref()).unwrap());
-    assert_eq!(origins, ["nas:/lab/runs/a", "nas:/lab/runs/a", "8:1/runs/a"]);
 }

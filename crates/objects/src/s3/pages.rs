@@ -17,6 +17,14 @@ pub struct Page {
     pub next_continuation_token: Option<String>,
     #[serde(default)]
     pub contents: Vec<Entry>,
+    #[serde(default)]
+    pub common_prefixes: Vec<Folder>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+pub struct Folder {
+    pub prefix: String,
 }
 
 #[derive(Deserialize)]

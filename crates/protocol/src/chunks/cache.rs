@@ -117,6 +117,14 @@ impl<M> Cache<M> {
         self.tables.get(&place.file).is_some_and(|table| table.get(&place.index).is_some())
     }
 
+    /// The indexes at which the file has stored chunks, whether or not those have changed since.
+    pub fn stored_runs(&self, file: u64, within: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let (start, end) = (within.start, within.end);
+        let table = self.tables.get(&file).filter(|_| start < end).into_iter();
+        let runs = table.flat_map(move |it| it.overlapping(start..end));
+        runs.map(move |(run, _)| run.start.max(start)..run.end.min(end))
+    }
+
     pub fn dirty_frames(&self, file: u64) -> usize {
         self.frames
             .iter()
@@ -181,13 +189,6 @@ impl<M> Cache<M> {
         let due = self.frames.iter().filter(is_due);
         due.clone().next().filter(|_| !self.is_refused)?;
         self.next_flush(due).or(Some(Step::Collect))
-    }
-
-    /// How many chunks of these files have changed, and are not on their way to the disks.
-    pub fn unflushed(&self, is_wanted: impl Fn(u64) -> bool) -> usize {
-        let dirty = self.frames.iter().filter(|it| it.is_dirty).filter_map(|it| it.place);
-        let is_flushing = |place: &Place| self.flushes.iter().any(|it| it.place == *place);
-        dirty.filter(|place| is_wanted(place.file) && !is_flushing(place)).count()
     }
 
     fn next_flush<'a>(&'a self, frames: impl Iterator<Item = &'a Frame<M>>) -> Option<Step> {
@@ -312,7 +313,12 @@ impl<M> Cache<M> {
 
     /// `len` leaves out the zeros at the chunk's end.
     pub fn begin_flush(&mut self, place: Place, len: u32, checksum: u64) {
-        if len == 0 {
+        if len == 0 && self.pinned == Some(place) {
+            // Its frame is being read, so it must not be used again yet.
+            let frame = self.find(place).expect("it is dirty");
+            self.frames[frame].is_dirty = false;
+            return self.drop_stored(place.file, place.index..place.index + 1);
+        } else if len == 0 {
             return self.discard(place.file, place.index..place.index + 1);
         }
         self.last_ticket += 1;
@@ -382,4 +388,18 @@ impl<M> Cache<M> {
         let heard = self.flushes.iter().filter_map(|it| it.answer.clone()?.ok());
         Needed::new(listed.chain(heard.map(|id| id.0..id.0 + 1)), self.horizon)
     }
+}
+
+#[test]
+fn a_chunk_of_zeros_keeps_its_frame_through_a_flush_while_it_is_being_copied() {
+    let (mut cache, place) = (Cache::new(2), Place { file: 1, index: 0 });
+    cache.add_file(1);
+    cache.add("frame");
+    cache.assign(0, place);
+    cache.touch(place, true, true);
+    cache.pinned = Some(place);
+    cache.begin_flush(place, 0, 0);
+    assert_eq!((cache.memory(place), cache.changed().count()), (Some(&"frame"), 0));
+    let other = cache.next_step(Place { file: 1, index: 1 }, true);
+    assert_eq!(other, Some(Step::Grow { is_needed: true }));
 }

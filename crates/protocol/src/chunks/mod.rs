@@ -95,8 +95,3 @@ pub enum NoRoom {
 pub fn checksum(bytes: &[u8]) -> u64 {
     twox_hash::XxHash3_64::oneshot(bytes)
 }
-
-/// The storage that is kept for a thread whose results fit in what is free. It has some to grow in.
-pub fn reserved_bytes(wanted_bytes: u64, free_bytes: u64) -> u64 {
-    wanted_bytes + wanted_bytes.min(free_bytes - wanted_bytes) / 16
-}

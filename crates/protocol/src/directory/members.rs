@@ -11,6 +11,12 @@ impl Directory {
         self.enrol(job, &Member::founding());
     }
 
+    /// The ranks that have exited, and count as living only because a rollback could revive them.
+    pub fn revivable_ranks(&self, job: JobId) -> impl Iterator<Item = ThreadId> {
+        let threads = self.jobs.get(&job).filter(|_| self.recovers_as_a_whole(job));
+        threads.into_iter().flat_map(|threads| &threads.finished).copied()
+    }
+
     fn enrol(&mut self, job: JobId, member: &Member) {
         for (thread, entry) in self.threads(job).entries.clone() {
             let member = entry.member.clone().or_else(|| Some(Box::new(member.clone())));

@@ -11,14 +11,14 @@
 mod members;
 mod ops;
 mod replicas;
-mod reserved_storage;
 mod stopping;
+mod storage_grant;
 mod suspension;
 #[cfg(test)]
 mod tests;
 
-pub use reserved_storage::ReservedStorage;
 pub use stopping::Undelivered;
+pub use storage_grant::StorageGrant;
 
 use crate::ending::{Event, Obstacle};
 use crate::entry::{CatchUp, Entry, MailReplay, Op, Seat};
@@ -60,7 +60,6 @@ struct Threads {
     entries: BTreeMap<ThreadId, Entry>,
     addresses: Addresses,
     tally: Tally,
-    reserved_storage_bytes: u128,
     /// Living ranks whose present copies have sent [`Op::Finish`].
     finished: BTreeSet<ThreadId>,
     /// How the job will end, once its output and files are delivered.
@@ -139,7 +138,7 @@ pub enum Outcome {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Changes {
     pub entries: Vec<(ThreadKey, Option<Entry>)>,
-    /// Running jobs whose counts changed.
+    /// Running jobs whose counts, or whose [exited ranks](Directory::revivable_ranks), changed.
     pub tallies: Vec<(JobId, Tally)>,
     /// Jobs that have begun to stop. After a load, tell the directory again.
     pub stopping: Vec<(JobId, Outcome)>,
@@ -402,11 +401,12 @@ impl Directory {
         self.replicas.replace(key, threads.entries.get(&key.thread), new.as_ref());
         if let Some(old) = threads.entries.remove(&key.thread) {
             threads.tally.count(key.thread, &old, -1);
-            threads.reserved_storage_bytes -= u128::from(old.reserved_storage_bytes());
             // Another copy may go another way, and say more before it ends.
             let copy = |entry: &Entry| (entry.owner, entry.epoch, entry.exited);
             if new.as_ref().map(copy) != Some(copy(&old)) {
-                threads.finished.remove(&key.thread);
+                if threads.finished.remove(&key.thread) {
+                    self.changed_jobs.insert(key.job);
+                }
                 threads.obstacles.remove(&key.thread);
                 threads.waiting_replays.remove(&key.thread);
             }
@@ -424,7 +424,6 @@ impl Directory {
         }
         if let Some(new) = new {
             threads.tally.count(key.thread, &new, 1);
-            threads.reserved_storage_bytes += u128::from(new.reserved_storage_bytes());
             let order = new.suspension.as_ref().map_or(0, |it| it.order);
             self.last_suspension_order = self.last_suspension_order.max(order);
             if new.is_suspended() {

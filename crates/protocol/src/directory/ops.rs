@@ -132,10 +132,6 @@ impl Directory {
                 self.go_on_without_broken_ranks(key.job);
                 return self.stop_job(key.job, Outcome::Broken(reason.clone()));
             }
-            // The stopped threads have not kept what it needs, so this one is stopped too.
-            Op::ReplayWaits if entry.catch_up == CatchUp::Replayable => {
-                entry.catch_up = CatchUp::Done { is_safe: false };
-            }
             Op::ReplayWaits => {
                 self.threads(key.job).waiting_replays.insert(key.thread);
                 return;
@@ -201,8 +197,8 @@ impl Directory {
             let files = entry.files_after_delivery(false);
             self.put(key, Some(Entry { files, cut_short: false, ..entry }));
         }
-        if key.thread.rank().is_some() {
-            self.threads(key.job).finished.insert(key.thread);
+        if key.thread.rank().is_some() && self.threads(key.job).finished.insert(key.thread) {
+            self.changed_jobs.insert(key.job);
         }
     }
 

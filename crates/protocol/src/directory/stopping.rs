@@ -43,7 +43,7 @@ impl Directory {
                 Action::RecordEnd(_) => unreachable!("job {job} still has threads"),
             }
         }
-        if matches!(event, Event::Abort(_) | Event::Hurry) {
+        if *event == Event::Hurry {
             self.give_up_replays(job);
         }
         self.end_mail_replays(job);
@@ -87,17 +87,6 @@ impl Directory {
         let is_coming = |it: &Entry| it.is_awaited() && it.owner.is_some() && !it.restoring;
         let is_output_coming = self.entries(job).any(|(_, entry)| is_coming(entry));
         self.step_ending(job, &Event::Silence { is_output_coming });
-    }
-
-    /// Whether some thread has files that only lack their checkpoint, and nothing obstructs that.
-    pub fn is_last_checkpoint_coming(&self, job: JobId) -> bool {
-        let Some(threads) = self.jobs.get(&job) else { return false };
-        threads.common_obstacle().is_none()
-            && threads.entries.iter().any(|(thread, it)| {
-                it.is_catching_up()
-                    && it.catch_up == (CatchUp::Done { is_safe: false })
-                    && !threads.obstacles.contains_key(thread)
-            })
     }
 
     /// The lost threads that the job's end waits for and that have found no room, with what each needs.

@@ -262,7 +262,8 @@ fn a_stopped_rank_of_a_coupled_job_commits_without_the_others() {
     report(&mut directory, Report::WantRound { after: 0 });
     report(&mut directory, Report::Reached { round: 1, point: point(5) });
     assert_eq!(committed(&directory), Some(point(0)));
-    directory.step_ending(JOB, &Event::Abort(Outcome::Broken("it is over".into())));
+    directory.stop_job(JOB, Outcome::Broken("it is over".into()));
+    directory.step_ending(JOB, &Event::Hurry);
     assert_eq!(committed(&directory), Some(point(5)));
 
     // Nor does the loss of the other rank take it back.

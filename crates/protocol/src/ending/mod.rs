@@ -12,7 +12,7 @@
 //!
 //! Invariants:
 //! - No timer and no count gives up a file. A wait for one ends when a person says so, or when what it waits
-//!   for cannot come. Only a replay after the stop judges that by the time: see `thread_io::results`.
+//!   for cannot come.
 //! - The phase is not stored. It follows from the job's record and its entries, so a new leader finds the same.
 //!
 //! [`Ending::step`] decides for the job, and the directory and the controller carry that out. A node's part
@@ -69,8 +69,6 @@ pub enum Event {
     Changed,
     /// The job is cancelled, or has failed. It may be repeated, and the first outcome stands.
     Stop(Outcome),
-    /// The same, if no cut or replay can be counted on: a store has failed.
-    Abort(Outcome),
     /// A person has cancelled a job that was ending already, and takes its files as they are.
     Hurry,
     /// A person gives up the job's files, or there is nowhere to store them.
@@ -114,14 +112,14 @@ impl Ending<'_> {
                 Some(Action::RemoveThreads(outcome.clone()))
             }
             (_, Event::Discard(_)) => remove(),
-            (_, Event::Stop(outcome) | Event::Abort(outcome)) if self.outcome.is_none() => {
+            (_, Event::Stop(outcome)) if self.outcome.is_none() => {
                 Some(Action::RecordOutcome(outcome.clone()))
             }
             (Running, _) => None,
             (Finishing, _) if threads.have_all_finished => {
                 Some(Action::RemoveThreads(Outcome::Succeeded))
             }
-            (CatchingUp, Event::Abort(_) | Event::Hurry) => Some(Action::TellToStop),
+            (CatchingUp, Event::Hurry) => Some(Action::TellToStop),
             (Finishing | CatchingUp, _) if !threads.are_asked => Some(Action::AskToCatchUp),
             (Finishing, _) if threads.may_stop => Some(Action::RecordOutcome(Outcome::Succeeded)),
             (CatchingUp, _) if threads.may_stop => Some(Action::TellToStop),

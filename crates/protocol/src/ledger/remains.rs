@@ -1,6 +1,6 @@
 //! Bounds what nodes keep of a tenant's threads that have exited.
 //!
-//! Such a thread keeps its entry and `bare_bytes` of its node, its *remains*, until its receivers have saved
+//! Such a thread keeps its entry and `exited_bytes` of its node, its *remains*, until its receivers have saved
 //! its mail. How long that takes is not the program's choice, so it must not decide whether an allocation
 //! fits. Remains therefore have an allowance beside the quota, of as much memory again.
 //!

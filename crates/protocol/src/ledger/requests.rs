@@ -152,11 +152,19 @@ impl Ledger {
         let left = self.left_for(asker, want);
         if !want.need.fits_in(left) {
             self.decide_past_quota(asker, want, now)
-        } else if want.need.bytes > self.free_bytes_for(want) {
+        } else if want.need.bytes > self.room_for(want, capacity.absent_bytes) {
             self.decide_in_full_cluster(asker, want, capacity.absent_bytes, now)
         } else {
             Grant::Granted(want.need + self.lease_ahead(account, want, left))
         }
+    }
+
+    /// What the job's own suspended threads have left free is no room for it to grow beyond the cluster.
+    fn room_for(&self, want: &Want, absent_bytes: u64) -> u64 {
+        let whole_bytes = grantable_bytes(self.capacity.usable_bytes + absent_bytes);
+        let alone_bytes = whole_bytes.saturating_sub(self.pinned(want.job).bytes);
+        let free_bytes = self.free_bytes_for(want);
+        if want.is_essential { free_bytes.min(alone_bytes) } else { free_bytes }
     }
 
     fn left_for(&self, asker: Asker, want: &Want) -> Amount {
@@ -273,7 +281,7 @@ impl Ledger {
              less, {SEE_JOBS}, or add nodes",
             self.accounts[&want.tenant].name,
             Size(need_bytes),
-            Size(self.free_bytes_for(want)),
+            Size(self.room_for(want, absent_bytes)),
             Size(usable_bytes)
         );
         let hope = match asker {

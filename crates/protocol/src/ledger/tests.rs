@@ -460,6 +460,18 @@ fn a_suspended_thread_keeps_its_quota_and_its_memory_goes_to_whom_it_is_earmarke
 }
 
 #[test]
+fn a_job_cannot_outgrow_the_cluster_while_some_of_it_is_on_disk() {
+    let mut ledger = ledger();
+    ledger.set_tenant(TENANT, "marrow", ANYTHING);
+    let on_disk = Entries { suspended: Amount::bytes(700), on_disk_bytes: 700, born: Amount::ZERO };
+    ledger.set_job(JOB, TENANT, on_disk, 0);
+    assert_eq!(ask(&mut ledger, A, 700, 100), Grant::Granted(Amount::bytes(100)));
+    assert_eq!(ask(&mut ledger, A, 800, 1), RECALL);
+    answer_recall(&mut ledger, A, &pinned(800));
+    assert!(refusal(ask(&mut ledger, A, 800, 1)).contains("the cluster has room for 0"));
+}
+
+#[test]
 fn nobody_is_refused_threads_that_were_lent_after_the_last_recall() {
     let (mut ledger, threads) = (ledger(), |threads| Amount { threads, bytes: 0 });
     let held = |class| [Reservation { amount: threads(2), ..row(class, 0) }];

@@ -77,6 +77,10 @@ impl ThreadIo {
 
     /// A child's id, without waiting for its birth. `None`: see [`Self::refusal`].
     pub fn try_spawn(&mut self, fx: &mut Effects) -> Poll<Option<ThreadId>> {
+        if self.commits.is_some() {
+            self.refusal = "a rank that has `--cpus` cannot spawn; run the job without it".into();
+            return Poll::Ready(None);
+        }
         self.call_on_others(fx, |io, fx| {
             if io.children.is_full() || io.must_wait_to_spawn() {
                 return Poll::Pending;
@@ -139,13 +143,14 @@ impl ThreadIo {
                 return Poll::Pending;
             }
             io.output.is_rationed = fx.is_rationed();
-            if io.output.is_full() {
+            if io.output.is_full() || !io.prepare_to_write(fx) {
                 return Poll::Pending;
             }
             if !bytes.is_empty() {
                 ready!(io.mark_unpreempted(fx));
                 let point = if planted(Bug::ShowUnstableOutput) { 0 } else { io.need_certainty() };
                 io.output.write(stream, bytes, point, fx.now);
+                io.commits.iter_mut().for_each(|it| it.note_write(fx.now));
                 io.results.has_unfinished_line = io.parent.is_some() && !bytes.ends_with(b"\n");
             }
             Poll::Ready(bytes.len())
@@ -209,6 +214,13 @@ impl ThreadIo {
 
     /// Lowers the thread's charge. When this is called must depend on the thread's history alone.
     pub fn shrink(&mut self, charge_bytes: u64, fx: &mut Effects) {
+        if self.commits.is_some() {
+            // Another of its OS threads may have asked for more. The node must not end up below what that one is told.
+            if let Some(Need::Memory { .. }) = self.need {
+                return;
+            }
+            self.answer.take_if(|it| matches!(it, Entry::Memory(..)));
+        }
         fx.events.push(Event::Shrunk { charge_bytes });
         self.step(fx, |io, fx| {
             let shrunk = Entry::Shrunk(charge_bytes);
@@ -267,6 +279,9 @@ impl ThreadIo {
     }
 
     fn ask_node(&mut self, mut need: Need, fx: &mut Effects) -> Poll<Entry> {
+        if self.commits.is_some() {
+            self.answer = self.answer.take().and_then(|answer| answer_for(need, answer));
+        }
         let answer = match ready!(self.replayed(fx)) {
             // The answer stands, but this node has yet to set the memory aside.
             Some(Entry::Memory(charge_bytes, Ok(()))) => {
@@ -278,7 +293,13 @@ impl ThreadIo {
         if let Some(answer) = answer {
             return Poll::Ready(self.commit(answer));
         }
-        if self.need.replace(need).is_none() {
+        self.await_node(need, fx)
+    }
+
+    /// OS threads that run in parallel may each need something. They take turns, since every answer wakes them all.
+    pub(super) fn await_node<T>(&mut self, need: Need, fx: &mut Effects) -> Poll<T> {
+        let is_anothers_turn = self.commits.is_some() && self.need.is_some();
+        if !is_anothers_turn && self.need.replace(need).is_none() {
             fx.events.push(Event::Need(need));
         }
         Poll::Pending
@@ -356,5 +377,17 @@ impl ThreadIo {
     pub(super) fn asked_otherwise<T>(&mut self, fx: &mut Effects) -> Poll<T> {
         self.diverged(self.me(), "made other calls", fx);
         Poll::Pending
+    }
+}
+
+/// What this answer says about `need`, if it was another OS thread that asked.
+fn answer_for(need: Need, answer: Entry) -> Option<Entry> {
+    match (need, answer) {
+        (Need::Memory { charge_bytes, .. }, Entry::Memory(asked, answer)) => {
+            let applies = asked == charge_bytes || asked > charge_bytes && answer.is_ok();
+            applies.then_some(Entry::Memory(charge_bytes, answer))
+        }
+        (Need::Extent { .. }, extents @ Entry::Extents(_)) => Some(extents),
+        _ => None,
     }
 }

@@ -83,7 +83,8 @@ impl ThreadIo {
     }
 
     pub(super) fn advance_exit(&mut self, fx: &mut Effects) {
-        if !self.has_exited() || self.awaits_fresh_checkpoint() {
+        let awaits_commit = self.has_yet_to_roll_back() || self.has_uncommitted_output();
+        if !self.has_exited() || self.awaits_fresh_checkpoint() || awaits_commit {
             return;
         }
         // A rollback may revive a coupled rank, and its hashes with it.

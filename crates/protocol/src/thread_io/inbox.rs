@@ -153,6 +153,10 @@ impl Inbox {
         self.spent.get(&INLINED)
     }
 
+    pub fn is_unheard(&self, key: Key) -> bool {
+        self.streams.get(&key).is_some_and(Incoming::is_unheard)
+    }
+
     pub fn has_ended(&self, key: Key) -> bool {
         self.streams.get(&key).map_or_else(|| self.is_spent(key), Incoming::has_ended)
     }

@@ -274,6 +274,10 @@ impl Incoming {
         self.told_room == Some(0)
     }
 
+    pub fn is_unheard(&self) -> bool {
+        self.offered == 0
+    }
+
     /// Whether the sender has never been spoken to or heard from.
     pub fn is_new(&self) -> bool {
         self.told_room.is_none() && self.offered == 0

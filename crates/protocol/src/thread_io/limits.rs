@@ -98,6 +98,17 @@ pub const LARGEST_WRITE_BYTES: u64 = 64 * MIB;
 pub const LINE_BYTES: u64 = 64 * KIB;
 pub const LINE_DELAY: Duration = Duration::from_millis(250);
 
+/// A thread that cannot replay blocks while this much of its output is tentative.
+pub const MOST_UNCOMMITTED_BYTES: u64 = 32 << 30;
+
+/// How long its output waits before it asks for a checkpoint. Those then take about a twentieth of its time, going by how
+/// long the last one `took` and how much the thread has grown since.
+pub fn commit_delay(took: Duration, grown_bytes: u64) -> Duration {
+    const SAVED_BYTES_PER_MS: u64 = 512 << 10;
+    let expected = took + Duration::from_millis(grown_bytes / SAVED_BYTES_PER_MS);
+    (20 * expected).max(Duration::from_secs(1))
+}
+
 /// In a job that recovers as a whole, output waits this long for the next round, to share it.
 pub const ROUND_GAP: Duration = Duration::from_millis(200);
 
@@ -131,6 +142,8 @@ impl Backoff {
     pub const PATIENT: Self = Self { first_ms: 500, longest_ms: 8_000 };
     /// A receiver that waits on a sender which may have ended.
     pub const WAITING: Self = Self { first_ms: 10_000, longest_ms: 600_000 };
+    /// The same, at first, if that sender has never written on the stream.
+    pub const UNHEARD: Self = Self { first_ms: 200, ..Self::WAITING };
     /// A receiver whose receives from such a sender keep timing out.
     pub const TIMING_OUT: Self = Self { first_ms: 2_000, longest_ms: 16_000 };
 
@@ -139,6 +152,9 @@ impl Backoff {
     }
 }
 
+/// So many of a thread's children run inline at once. A further spawn waits for one of them to end.
+pub const INLINE_CHILDREN: u64 =
+    if cfg!(test) { 4 } else { crate::wire::worker::LoanSize::MOST.children };
 /// An inline child that is older than this is thrown away.
 pub const INLINE_LIFE: Duration = Duration::from_millis(300);
 /// The most that one may send its parent, which logs it all. It may be sent eight times as much.

@@ -120,6 +120,9 @@ pub struct Log {
     /// The last byte of `tail` counts a run of timeouts that may still grow.
     #[serde(skip)]
     is_in_run: bool,
+    /// The thread is never replayed, so the log stays empty.
+    #[serde(skip)]
+    pub is_forgone: bool,
 }
 
 impl Log {
@@ -185,6 +188,9 @@ impl Log {
 
     pub fn append(&mut self, entry: &Entry) {
         assert!(!self.is_replaying(), "a new answer was given in the middle of a replay");
+        if self.is_forgone {
+            return;
+        }
         let before = self.tail.len();
         postcard::to_io(entry, &mut self.tail).expect("writing to memory cannot fail");
         self.end += (self.tail.len() - before) as u64;

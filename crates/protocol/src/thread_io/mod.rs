@@ -9,12 +9,14 @@
 //! 3. A message stays with its sender until its receiver's checkpoint covers it (`outbox`), so a
 //!    replay can be fed.
 //!
-//! A job that recovers as a whole relaxes the first and the last of these: see `coupling`.
+//! A job that recovers as a whole relaxes the first and the last of these: see `coupling`. A thread that
+//! cannot replay needs none of them: see `commits`.
 //!
 //! This file has what the worker tells a thread; `calls` and `receive` have what the thread asks.
 
 mod calls;
 mod children;
+mod commits;
 mod coupling;
 mod deadlock;
 mod dependence;
@@ -45,7 +47,9 @@ mod stop;
 mod stored_chunks;
 #[cfg(test)]
 mod tests;
+mod wait_state;
 
+pub use commits::Commits;
 pub use inline::Note;
 pub use limits::NEWS_PATIENCE;
 pub(crate) use log::final_charge;
@@ -156,6 +160,9 @@ pub struct ThreadIo {
     is_v1: bool,
     #[serde(skip)]
     resending: stop::Resending,
+    /// Set if it cannot replay. It is saved apart: see [`Self::commits`].
+    #[serde(skip)]
+    commits: Option<Commits>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -285,6 +292,7 @@ impl ThreadIo {
             cramped: None,
             is_v1: false,
             resending: Default::default(),
+            commits: None,
         };
         // A thread that is lost before it has saved anything is born again, in a later epoch.
         io.inbox.was_restored = epoch > Epoch::default().settled();
@@ -362,6 +370,7 @@ impl ThreadIo {
         self.captured_at = now;
         self.log.end_run();
         if purpose == Purpose::Checkpoint {
+            self.mark_capture(now);
             let (exited, changes) = (self.has_exited(), self.results.changes);
             let may_depart = exited && self.inbox.first_unlogged().is_none();
             self.saves.capture(Captured { log_end: self.log.end(), exited, may_depart, changes });
@@ -386,6 +395,7 @@ impl ThreadIo {
         if let Some(replay) = replay {
             self.log.restore(&replay);
             self.results.restore();
+            self.commits.iter_mut().for_each(Commits::restore);
             self.inbox.was_restored = true;
             self.coupling.iter_mut().for_each(Coupling::restore);
             // The log may hold this answer already, or the node that gave it may be gone.
@@ -400,6 +410,7 @@ impl ThreadIo {
         (self.need, self.dependence) = (None, Dependence::default());
         self.log.repeat();
         self.output.repeat(fx.now);
+        self.commits.iter_mut().for_each(|it| it.repeat(fx.now));
         self.children.repeat();
         self.saves.repeat();
         self.results.repeat(self.log.end());
@@ -453,7 +464,7 @@ impl ThreadIo {
                     }
                 }
                 (Command::Stored(mark), _) => {
-                    fx.wake |= io.output.is_full();
+                    fx.wake |= io.output.is_full() || io.has_yet_to_roll_back();
                     io.output.stored(mark);
                 }
                 (
@@ -589,7 +600,7 @@ impl ThreadIo {
             .flatten()
             .chain(self.gather_until)
             .chain(self.call_off_at)
-            .chain(self.results.give_up_at)
+            .chain(self.commit_timer())
             .chain(self.inlining.as_ref().and_then(|inlining| inlining.timer()))
             .min()
             .filter(|_| !self.life.is_silent())
@@ -601,13 +612,11 @@ impl ThreadIo {
             if io.is_stopped() {
                 return;
             }
-            fx.events.extend(
-                io.results.give_up_at.take_if(|at| *at <= fx.now).map(|_| Event::ReplayWaits),
-            );
             fx.wake |= io.outbox.slack.tick(fx.now);
             io.inbox.tick(&mut fx.post(io.identity));
             io.output.tick(fx.now);
             io.saves.tick(fx.now, &mut fx.events);
+            io.tick_commits(fx);
             io.tick_wait(fx);
             fx.wake |= io.call_off_at.take_if(|at| *at <= fx.now).is_some();
             fx.wake |= io.resend_at.take_if(|at| *at <= fx.now).is_some();
@@ -622,6 +631,7 @@ impl ThreadIo {
         let is_awaited = self.saves.is_call_captured();
         let Some(captured) = self.saves.confirm() else { return };
         self.log.checkpointed(captured.log_end);
+        self.confirm_mark(fx.now);
         let is_awaited = self.results_saved(captured.changes) || is_awaited;
         fx.wake = true;
         self.coupling.iter_mut().for_each(|coupling| coupling.saved(is_awaited));
@@ -658,6 +668,9 @@ impl ThreadIo {
         }
         if self.life != Life::Broken && self.output.differs() {
             self.diverged(self.me(), "wrote other output", fx);
+        }
+        if self.life != Life::Broken {
+            self.advance_commits(fx);
         }
         if self.life != Life::Broken {
             self.release_mail(fx);

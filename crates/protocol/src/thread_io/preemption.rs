@@ -29,6 +29,9 @@ impl ThreadIo {
 
     /// Says whether the preemption goes ahead. If not, the thread must run on as if it had not stopped.
     pub fn try_preempt(&mut self, call_off_at: Duration, fx: &mut Effects) -> Poll<bool> {
+        if self.commits.is_some() {
+            return Poll::Ready(true);
+        }
         self.call_off_at = None;
         let goes_ahead = match self.logged_preemption() {
             Some(went_ahead) => went_ahead,

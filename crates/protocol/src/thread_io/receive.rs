@@ -46,15 +46,25 @@ pub struct Wait {
     /// Its deadline did come early. After a move, the next stall says so again.
     #[serde(skip)]
     has_stalled: bool,
+    /// When to ask again before `poll_at`, and how often that was done. A child that has never written on
+    /// the stream learns of it only from a poll, and any packet may be dropped.
+    #[serde(skip)]
+    retry: Option<(Duration, u32)>,
 }
 
 impl Wait {
     pub fn timer(&self) -> Option<Duration> {
-        self.deadline.filter(|_| !self.expired).into_iter().chain(self.poll_at).min()
+        self.deadline
+            .filter(|_| !self.expired)
+            .into_iter()
+            .chain(self.poll_at)
+            .chain(self.retry.map(|it| it.0))
+            .min()
     }
 
     /// Carries the time that was left at `then` over to another worker's clock.
     pub fn change_clocks(&mut self, then: Duration, now: Duration) {
+        self.retry = None;
         for at in [&mut self.deadline, &mut self.poll_at].into_iter().flatten() {
             *at = now.saturating_add(at.saturating_sub(then));
         }
@@ -107,6 +117,11 @@ impl ThreadIo {
                 _ => Err(MailError::SenderEnded),
             })
         })
+    }
+
+    /// Whether the message that [`Self::try_receive`] described begins so.
+    pub fn next_begins_with(&self, from: ThreadId, port: u64, prefix: &[u8]) -> bool {
+        self.inbox.next_begins_with(Key { peer: from, port }, prefix)
     }
 
     /// Consumes the message that [`Self::try_receive`] described. `into` must have its length.
@@ -166,6 +181,10 @@ impl ThreadIo {
             poll_at: from.map(|_| fx.now + Backoff::WAITING.after(0)),
             polls: 0,
             has_stalled: false,
+            retry: (from.filter(|&peer| {
+                peer.rank().is_none() && self.inbox.is_unheard(Key { peer, port })
+            }))
+            .map(|_| (fx.now + Backoff::UNHEARD.after(0), 0)),
         });
         let has_news = ends_at_news && mem::take(&mut self.has_news);
         if has_news || wait.deadline.is_some_and(|deadline| deadline <= fx.now) {
@@ -269,6 +288,13 @@ impl ThreadIo {
         let Some(wait) = &mut self.wait else { return };
         if wait.deadline.is_some_and(|deadline| deadline <= fx.now) {
             (wait.expired, fx.wake) = (true, true);
+        }
+        if let Some(peer) = wait.from
+            && let Some((_, tries)) = wait.retry.take_if(|it| it.0 <= fx.now)
+        {
+            let next = Backoff::UNHEARD.after(tries + 1);
+            wait.retry = (next < Backoff::WAITING.after(0)).then_some((fx.now + next, tries + 1));
+            self.inbox.poll(Key { peer, port: wait.port }, &mut fx.post(self.identity));
         }
         if let Some(peer) = wait.from
             && wait.poll_at.is_some_and(|at| at <= fx.now)

@@ -15,10 +15,6 @@ use crate::job_recovery::Mode;
 use crate::wire::worker::{Event, Need};
 use serde::{Deserialize, Serialize};
 use std::task::{Poll, ready};
-use std::time::Duration;
-
-/// A stopped thread resends at once what it has kept. If it was lost too it must replay first, and may never get so far.
-const RESEND_PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Results {
@@ -44,9 +40,6 @@ pub struct Results {
     pub replays_mail: bool,
     #[serde(skip)]
     has_told_of_wait: bool,
-    /// When that replay stops waiting for another thread.
-    #[serde(skip)]
-    pub give_up_at: Option<Duration>,
     /// The changes in the checkpoint that it was restored from, until it moves.
     #[serde(skip)]
     restored_changes: u64,
@@ -114,10 +107,7 @@ impl ThreadIo {
         if self.results.are_recorded {
             return Poll::Ready(());
         }
-        if self.need.replace(Need::Files).is_none() {
-            fx.events.push(Event::Need(Need::Files));
-        }
-        Poll::Pending
+        self.await_node(Need::Files, fx)
     }
 
     fn mark_results(&mut self, fx: &mut Effects) -> Poll<()> {
@@ -184,7 +174,8 @@ impl ThreadIo {
         if self.is_in_a_checkpoint(self.shown_changes()) {
             return fx.events.push(Event::CaughtUp(FileState::ShownSaved));
         }
-        self.results.shows_unsaved |= self.output.first_held().is_some();
+        self.results.shows_unsaved |=
+            self.output.first_held().is_some() || self.has_uncommitted_output();
         if self.results.shows_unsaved {
             fx.events.push(Event::CaughtUp(FileState::Unsaved));
         }
@@ -250,10 +241,8 @@ impl ThreadIo {
     ) -> Poll<T> {
         let (answer, results) = (self.call(fx, call), &mut self.results);
         let awaited = results.catching_up.map(|it| it.shown_changes);
-        if results.stop_at_changes.is_some() {
-            let at = results.give_up_at.unwrap_or(fx.now + RESEND_PATIENCE);
-            results.give_up_at = answer.is_pending().then_some(at);
-        } else if answer.is_pending()
+        if answer.is_pending()
+            && results.stop_at_changes.is_none()
             && awaited > Some(results.changes)
             && !std::mem::replace(&mut results.has_told_of_wait, true)
         {

@@ -56,6 +56,10 @@ impl Saves {
         self.unconfirmed.is_some()
     }
 
+    pub fn is_called(&self) -> bool {
+        self.call != Call::None
+    }
+
     pub fn is_call_captured(&self) -> bool {
         self.call == Call::Captured
     }

@@ -9,7 +9,7 @@
 
 use super::exit::Life;
 use super::output::Output;
-use super::{Effects, ThreadIo};
+use super::{Commits, Effects, ThreadIo};
 use crate::job_recovery::Mode;
 use crate::wire::control::{Mark, Stream};
 use crate::wire::worker::Event;
@@ -60,12 +60,12 @@ impl ThreadIo {
 
     /// That includes the lines that a stop would print from its log.
     pub fn has_unstored_output(&self) -> bool {
-        !self.output.is_stored() || self.has_logged_lines()
+        !self.output.is_stored() || self.has_logged_lines() || self.has_uncommitted_output()
     }
 
     /// All that it has written. That follows from its history alone.
     pub fn output_bytes(&self) -> u64 {
-        self.output.end()
+        self.output.end() - self.commits.as_ref().map_or(0, Commits::shift)
     }
 
     pub fn unstored_output_bytes(&self) -> u64 {
@@ -80,7 +80,7 @@ impl ThreadIo {
     /// From now on nothing new leaves but output. It may be called again, as after a move.
     /// A thread that `is_exiting` writes the rest of its output itself.
     pub fn stop(&mut self, is_exiting: bool, fx: &mut Effects) {
-        if self.is_broken() {
+        if self.is_broken() && self.commits.is_none() {
             // It does not follow on from what has been shown.
             self.output = Output::default();
         }
@@ -95,6 +95,8 @@ impl ThreadIo {
             self.resending = Resending::OnceAsked;
         }
         if !self.is_stopped() {
+            let is_exiting = is_exiting || self.has_exited();
+            self.commits.iter_mut().for_each(|it| it.stop(is_exiting));
             self.life = if self.has_exited() { Life::Stopped } else { Life::Stopping };
         }
         self.flush_after_stop(fx);
@@ -103,6 +105,10 @@ impl ThreadIo {
 
     /// Blocks until all earlier output is stored, and then voids the thread's files so far.
     pub fn try_restart_files(&mut self, fx: &mut Effects) -> Poll<()> {
+        if self.commits.is_some() {
+            self.close_output(true, fx);
+            self.flush_after_stop(fx);
+        }
         if !self.output.is_stored() {
             return Poll::Pending;
         }
@@ -145,8 +151,9 @@ impl ThreadIo {
         bytes: &[u8],
         fx: &mut Effects,
     ) -> Poll<usize> {
-        let has_room = !self.output.is_full();
+        let has_room = !self.output.is_full() && self.prepare_to_write(fx);
         if has_room {
+            self.commits.iter_mut().for_each(|it| it.note_write(fx.now));
             self.output.write(stream, bytes, 0, fx.now);
         }
         self.flush_after_stop(fx);
@@ -160,13 +167,17 @@ impl ThreadIo {
     }
 
     fn flush_after_stop(&mut self, fx: &mut Effects) {
+        if self.life == Life::Stopped {
+            self.close_output(false, fx);
+        }
         self.output.finish_line();
         while self.output.first_held().is_some() {
             self.output.clear_first_held();
         }
         self.output.flush(&mut fx.events);
         if self.life == Life::Stopped && self.output.is_stored() {
-            let is_behind = self.is_behind() || self.output.is_voided();
+            let is_overtaken = self.commits.as_ref().is_some_and(Commits::is_overtaken);
+            let is_behind = self.is_behind() || self.output.is_voided() || is_overtaken;
             fx.events.push(Event::Stopped { is_behind });
         }
     }

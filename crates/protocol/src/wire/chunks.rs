@@ -10,16 +10,35 @@ use tidewater_model::{Epoch, NodeId, TenantId, ThreadKey};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ChunkEvent {
     /// Store these too. Of the earlier tickets, only those that are `wanted` need an answer.
-    /// Besides those, the thread may have `unstored_bytes` to deliver by the time that it hears of a refusal.
-    Store { new: Vec<Store>, wanted: Vec<u64>, unstored_bytes: u64 },
+    Store { new: Vec<Store>, wanted: Vec<u64> },
     /// The same, for chunks to read.
     Load { new: Vec<ChunkId>, wanted: Vec<ChunkId> },
-    /// How much more may it store? If that is less than is wanted, garbage is released first.
-    /// If it is enough, [some](crate::chunks::reserved_bytes) is kept for the thread.
-    /// It is about to drop chunks of `replaced_bytes`, whose room counts as free.
-    FindRoom { wanted_bytes: u64, replaced_bytes: u64 },
-    /// The thread has deleted something, so keep no more than this, and expect garbage. It has no answer.
+    /// It is answered with [`ChunkCommand::Room`].
+    FindRoom(RoomRequest),
+    /// The thread has deleted something, so grant it no more than this, and expect garbage. It has no answer.
     ReturnRoom { kept_bytes: u64 },
+}
+
+/// Asks for a new [grant](crate::directory::StorageGrant) in place of the last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoomRequest {
+    pub wanted_bytes: u64,
+    /// So much more would spare it asking again soon.
+    pub ahead_bytes: u64,
+    pub purpose: RoomPurpose,
+}
+
+/// Decides what happens if there is too little room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RoomPurpose {
+    /// The thread is told at once, since it may yet do with less.
+    Try,
+    /// It is told once the tenant's garbage has been released.
+    Write,
+    /// Its job then fails, since few programs check whether they could print.
+    Print,
+    /// As for a write, but the answer is all that is free, and nothing is granted. Only jobs of 0.3.0 ask so.
+    Forecast,
 }
 
 /// Whole pages of the thread's memory, which stay as they are for as long as the ticket is wanted.
@@ -35,15 +54,11 @@ pub struct Store {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ChunkCommand {
     /// No later answer will have an id before `horizon`.
-    Stored {
-        answers: Vec<(u64, Result<ChunkId, NoRoom>)>,
-        horizon: ChunkId,
-    },
+    Stored { answers: Vec<(u64, Result<ChunkId, NoRoom>)>, horizon: ChunkId },
     /// `None` if no replica has it.
     Loaded(ChunkId, Option<Bytes>),
-    Room {
-        free_bytes: u64,
-    },
+    /// What has been granted. If it is less than was wanted, it is what could have been.
+    Room { free_bytes: u64 },
 }
 
 /// From a node to the leader.
@@ -65,11 +80,10 @@ pub enum VolumeOp {
         full: BTreeSet<NodeId>,
         failed: BTreeSet<NodeId>,
     },
-    /// Every replica has synced chunks of these lengths. The tenant's storage must hold `unstored_bytes` too.
+    /// Every replica has synced chunks of these lengths.
     Commit {
         first: ChunkId,
         lens: Vec<u32>,
-        unstored_bytes: u64,
     },
     /// From a rank of a job that recovers as a whole.
     DescribeCut,
@@ -77,11 +91,7 @@ pub enum VolumeOp {
     /// It has released what it could, as the sweep of this number asked.
     Swept(u64),
     Locate(VolumeId),
-    /// See [`ChunkEvent::FindRoom`].
-    FindRoom {
-        wanted_bytes: u64,
-        replaced_bytes: u64,
-    },
+    FindRoom(RoomRequest),
     ReturnRoom {
         kept_bytes: u64,
     },

@@ -5,7 +5,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{mem, ops::Range, time::Duration};
 use tidewater_model::TenantId;
-use tidewater_model::objects::{Access, Destination, Maker, Mount, Object, Url, Writer};
+use tidewater_model::objects::{
+    Access, Destination, Displaced, Draft, Found, Mount, Object, Placed, Url, Writer,
+};
 
 /// One attempt, which any node can make.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,11 +38,9 @@ pub enum StoreOp {
     CheckMoved {
         from: Vec<String>,
     },
-    Maker,
+    Look,
     Resolve,
-    Begin {
-        mode: u16,
-    },
+    Begin(Draft),
     PutPart {
         upload: String,
         nth: usize,
@@ -50,9 +50,19 @@ pub enum StoreOp {
     Complete {
         upload: String,
         parts: Vec<String>,
-        /// Of the folders between the writer's and the file, from the outermost.
-        folder_modes: Vec<u16>,
-        modified_ns: Option<i64>,
+        draft: Draft,
+        displaced: Displaced,
+    },
+    /// Whether the object has these bytes there.
+    Compare {
+        object: Object,
+        offset: u64,
+        contents: Vec<Source>,
+    },
+    /// Frees the name, and closes the upload, whose only use is that a late request does nothing.
+    Remove {
+        upload: String,
+        displaced: Displaced,
     },
     MakeFolder {
         /// As `folder_modes`, and then its own.
@@ -71,13 +81,13 @@ pub enum StoreReply {
     Mounts(Vec<Mount>),
     /// The node's name for the file system that has the writer's folder.
     Place(String),
-    Maker(Maker),
+    Found(Found),
     Destination(Destination),
     Done,
     /// No replica that was named gave a chunk, so look for it anew.
     NoChunk,
-    /// Another task has published under the name meanwhile. The upload is closed.
-    NameTaken,
+    Placed(Placed),
+    Differs,
 }
 
 /// Where some of a file's bytes are.
@@ -87,6 +97,8 @@ pub enum Source {
     Zeros(usize),
     /// The range may go on past the chunk's end, where it is zeros.
     Chunk(Copies, ChunkId, Range<usize>),
+    /// In the same store.
+    Object(Object, Range<usize>),
 }
 
 impl Source {
@@ -94,7 +106,7 @@ impl Source {
         match self {
             Self::Bytes(bytes) => bytes.len(),
             Self::Zeros(len) => *len,
-            Self::Chunk(.., range) => range.len(),
+            Self::Chunk(.., range) | Self::Object(_, range) => range.len(),
         }
     }
 
@@ -106,6 +118,10 @@ impl Source {
             Self::Chunk(copies, id, range) => {
                 let cut = range.start + kept;
                 Self::Chunk(copies.clone(), *id, cut..mem::replace(&mut range.end, cut))
+            }
+            Self::Object(object, range) => {
+                let cut = range.start + kept;
+                Self::Object(object.clone(), cut..mem::replace(&mut range.end, cut))
             }
         })
     }

@@ -93,6 +93,13 @@ impl Charges {
         }
     }
 
+    /// Counts an estimate of work that the tenant has paid for in another way.
+    pub fn add_paid(&mut self, tenant: TenantId, paid_s: f64) {
+        if paid_s > 0.0 {
+            *self.totals.entry(tenant).or_default() += Duration::from_secs_f64(paid_s);
+        }
+    }
+
     /// What is left of the tenant's share for its workers. They always keep a little, to answer with.
     pub fn deduct(&mut self, tenant: TenantId, share: f64) -> f64 {
         let account = self.accounts.entry(tenant).or_default();

@@ -13,10 +13,8 @@ const MOST_RUNNERS: f64 = 4.0;
 
 impl Governor {
     pub(super) fn unpace_sole_tenant(&mut self) {
-        if self.weighting.is_none() {
-            let sole = self.sole_tenant();
-            self.workers.values_mut().for_each(|it| it.is_paced = Some(it.last.tenant) != sole);
-        }
+        let sole = self.sole_tenant();
+        self.workers.values_mut().for_each(|it| it.is_paced = Some(it.last.tenant) != sole);
     }
 
     fn sole_tenant(&self) -> Option<TenantId> {

@@ -21,7 +21,8 @@ pub(super) fn make_room(room: &mut Room, claimant: &Claimant, snapshot: &Snapsho
             continue;
         }
         for _ in 0..room.threads_of(index).min(MOST_THREADS) {
-            let claimant = claimant.asking(room, 0, false, 0.0);
+            let mut claimant = claimant.asking(room, 0, false, 0.0);
+            (claimant.is_urgent, claimant.may_take_turn) = (true, false);
             if room.threads_of(index) > 0
                 && room.house(&claimant, bytes, &[]).is_none()
                 && claimant.job.may_suspend

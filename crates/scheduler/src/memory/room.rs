@@ -210,6 +210,22 @@ impl<'a> Room<'a> {
         self.slack_bytes() >= bytes as i64 + i64::from(!self.do_all_fit) * self.margin_bytes
     }
 
+    pub fn pool_has(&self, bytes: u64) -> bool {
+        self.pool_bytes >= bytes as i64
+    }
+
+    /// Whether to make so much room on a node would free far more.
+    pub fn would_waste(&mut self, claimant: &Claimant, at: usize, bytes: u64) -> bool {
+        let (mut would, most_bytes) = (false, bytes + 2 * self.margin_bytes as u64);
+        self.attempt(|room| {
+            would = !room.has_free(at, bytes)
+                && room.clear(claimant, at, bytes)
+                && room.has_free(at, most_bytes);
+            false
+        });
+        would
+    }
+
     /// Whether a thread is small, and leaves twice the margin free.
     pub fn has_plenty_for(&self, bytes: u64) -> bool {
         bytes as i64 <= self.margin_bytes.min(self.slack_bytes() - 2 * self.margin_bytes)
@@ -264,6 +280,12 @@ impl<'a> Room<'a> {
         self.suspensions().filter_map(victim).collect()
     }
 
+    /// The groups that are to make way for this job's turn.
+    pub fn displaced_by(&self, job: JobId) -> Vec<&'a super::Group> {
+        let own = self.suspensions().filter(|it| (it.2, it.3) == (job, Some(Ground::Lag)));
+        own.map(|(group, ..)| &self.snapshot.groups[group]).collect()
+    }
+
     /// The first job that has had threads suspended by weight.
     pub fn first_owner(&self) -> Option<JobId> {
         self.suspensions()
@@ -284,19 +306,30 @@ impl<'a> Room<'a> {
         at: Option<usize>,
         lack: impl Fn(&Self) -> i64,
     ) -> bool {
+        let mut choices = Vec::new();
         while let lack_bytes @ 1.. = lack(self).max(0) as u64 {
             let Some((group, ground)) = self.best_victim(claimant, at, lack_bytes) else {
                 return false;
             };
             // Many nodes write their checkpoints sooner than one.
             let parts = if at.is_some() { 1 } else { WIDTH as u64 };
+            let before = self.changes.len();
             self.suspend(claimant, group, ground, lack_bytes.div_ceil(parts));
+            choices.push(before..self.changes.len());
+        }
+        // The last may free so much that earlier ones are not needed.
+        for choice in choices.into_iter().rev().skip(1) {
+            choice.clone().for_each(|at| self.count(self.changes[at], -1));
+            match lack(self) > 0 {
+                true => choice.for_each(|at| self.count(self.changes[at], 1)),
+                false => _ = self.changes.drain(choice),
+            }
         }
         true
     }
 
     /// Prefers the tenant that has most for its weight, then to free no more than is lacking, then to leave the
-    /// tenant's other jobs whole, and then the fullest node.
+    /// tenant's other jobs whole, and then the fullest node. There the largest thread goes first, which leaves most to use CPU.
     fn best_victim(
         &mut self,
         claimant: &Claimant,
@@ -312,7 +345,7 @@ impl<'a> Room<'a> {
         let ranked = groups.filter_map(|&index| {
             let group = &self.snapshot.groups[index];
             let (ground, job) = (claimant.ground(self, group)?, &self.snapshot.jobs[&group.job]);
-            let level = Reverse((self.resident_bytes(job.tenant) as f64 / job.weight).to_bits());
+            let level = Reverse(claimant.surplus(self, job, ground).to_bits());
             let waste_bytes =
                 self.cost_bytes(index).saturating_sub(lack_bytes + self.margin_bytes as u64);
             let is_whole = job.suspended_bytes == 0 && !job.is_suspending;
@@ -324,7 +357,7 @@ impl<'a> Room<'a> {
                 rank,
                 claimant.lot(index),
                 self.free_bytes[group.node],
-                group.thread.is_some(),
+                Reverse(group.each_bytes),
                 index,
             ))
         });

@@ -48,6 +48,9 @@ pub struct Job {
     pub is_idle: bool,
     /// How many of them have lately wanted one.
     pub runnable: f64,
+    pub used_cpus: f64,
+    /// Some of its threads are on disk, and the others spend most of their time waiting for threads.
+    pub awaits_peers: bool,
     /// What it has in memory, less what is being suspended.
     pub resident_bytes: u64,
     pub shortages: Vec<(usize, Shortage)>,
@@ -94,6 +97,12 @@ pub struct Group {
 impl Job {
     pub(super) fn waits_on_disk(&self) -> bool {
         self.suspended_bytes > 0 || self.is_unhoused
+    }
+
+    /// What it has in memory is of no use to it without more.
+    pub(super) fn is_held_up(&self) -> bool {
+        self.waits_on_disk() && (self.is_coupled || self.awaits_peers)
+            || self.is_idle && !self.shortages.is_empty()
     }
 
     pub(super) fn wanted_bytes(&self) -> u64 {

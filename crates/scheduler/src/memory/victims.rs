@@ -2,6 +2,7 @@
 
 use super::clocks::Clocks;
 use super::room::Room;
+use super::turns::Turns;
 use super::{Group, Job, RELOCATE_AFTER_S, Snapshot};
 use crate::parameters::{HORIZON_S, READING_S, TOLERANCE};
 use crate::{Claim, MaxMin};
@@ -10,7 +11,7 @@ use std::collections::BTreeMap;
 use tidewater_model::{JobId, TenantId};
 
 /// What a node is taken to write out and read back in a second. A turn is long enough to make that a small part.
-const SWAPPED_BYTES_PER_S: f64 = 200e6;
+pub(super) const SWAPPED_BYTES_PER_S: f64 = 200e6;
 /// Threads that have been idle for this long have done all that they can without those on disk.
 const IDLE_TURN_S: f64 = 2.0 * READING_S;
 /// Swapping those costs no work, so it may take this part of the disks' time.
@@ -25,6 +26,8 @@ pub(super) enum Ground {
     Deadlock,
     /// The victim is the same tenant's, and has had its turn.
     Turn,
+    /// The claimant's tenant has been starved for long enough to have a [turn](super::turns) beyond its share.
+    Lag,
 }
 
 /// A job that waits for memory, and what its claim in hand may do.
@@ -37,8 +40,15 @@ pub(super) struct Claimant<'a> {
     pub may_relocate: bool,
     /// All that its tenant has in memory would fit in the pool.
     pub fits_alone: bool,
+    /// The claim is for all of the job, so none of its threads makes way.
+    pub is_whole: bool,
+    /// It may spend its tenant's lag.
+    pub may_take_turn: bool,
+    /// It cannot wait for another tenant's turn to end.
+    pub is_urgent: bool,
     snapshot: &'a Snapshot,
     clocks: &'a Clocks,
+    turns: &'a Turns,
     /// Bytes for each unit of weight: that its tenant has, and that each would have if it wanted everything.
     level: f64,
     fair_level: f64,
@@ -49,7 +59,12 @@ pub(super) struct Claimant<'a> {
 }
 
 impl<'a> Claimant<'a> {
-    pub fn all(snapshot: &'a Snapshot, clocks: &'a Clocks, room: &Room) -> Vec<Self> {
+    pub fn all(
+        snapshot: &'a Snapshot,
+        clocks: &'a Clocks,
+        turns: &'a Turns,
+        room: &Room,
+    ) -> Vec<Self> {
         let mut claims = BTreeMap::<TenantId, Claim>::new();
         for job in snapshot.jobs.values() {
             let claim =
@@ -66,8 +81,12 @@ impl<'a> Claimant<'a> {
                 waited_s: clocks.waited_s(id).unwrap_or(0.0),
                 may_relocate: false,
                 fits_alone: room.resident_bytes(job.tenant) <= snapshot.pool_bytes,
+                is_whole: job.is_coupled,
+                may_take_turn: turns.is_due(snapshot, id, job),
+                is_urgent: false,
                 snapshot,
                 clocks,
+                turns,
                 level,
                 fair_level,
                 is_within_share: level + job.unborn_bytes as f64 / job.weight <= fair_level,
@@ -86,8 +105,11 @@ impl<'a> Claimant<'a> {
     pub fn precedence(&self, other: &Self) -> Ordering {
         let overdue_s =
             |it: &Self| f64::from(it.job.waits_on_disk()) * (it.waited_s - HORIZON_S).max(0.0);
-        (self.has_just_given_way().cmp(&other.has_just_given_way()))
+        let lag_s = |it: &Self| it.turns.lag_s(it.job.tenant);
+        (other.is_loading().cmp(&self.is_loading()))
+            .then(self.has_just_given_way().cmp(&other.has_just_given_way()))
             .then(self.level.total_cmp(&other.level))
+            .then(lag_s(other).total_cmp(&lag_s(self)))
             .then(overdue_s(other).total_cmp(&overdue_s(self)))
             .then(self.job.submitted_at_s.total_cmp(&other.job.submitted_at_s))
     }
@@ -99,7 +121,7 @@ impl<'a> Claimant<'a> {
     pub fn asking(&self, room: &Room, bytes: u64, is_for_thread: bool, unhelped_s: f64) -> Self {
         let level = (room.resident_bytes(self.job.tenant) + bytes) as f64 / self.job.weight;
         let each_node_bytes = self.job.suspended_bytes / self.snapshot.nodes.len().max(1) as u64;
-        let ranks = if self.job.is_coupled { self.job.suspended.len().max(1) as u64 } else { 1 };
+        let ranks = if self.is_whole { self.job.suspended.len().max(1) as u64 } else { 1 };
         let awaits_a_node = self.snapshot.is_any_away && self.waited_s < HORIZON_S;
         Self {
             is_within_share: level <= self.fair_level && !self.clocks.is_sitting_out(self.id),
@@ -109,6 +131,12 @@ impl<'a> Claimant<'a> {
             swap_s: (bytes / ranks).max(each_node_bytes) as f64 / SWAPPED_BYTES_PER_S,
             ..*self
         }
+    }
+
+    /// Tries to meet a claim, and then again with no relocations. Those that make room for its first
+    /// thread may take the room that a later one needs.
+    pub fn tries(&self, mut meet: impl FnMut(&Self) -> bool) -> bool {
+        meet(self) || self.may_relocate && meet(&Self { may_relocate: false, ..*self })
     }
 
     /// Enough of its threads are being resumed for one turn.
@@ -127,8 +155,22 @@ impl<'a> Claimant<'a> {
         self.clocks.has_just_given_way(self.id)
     }
 
+    pub fn is_loading(&self) -> bool {
+        self.turns.is_loading(self.id, self.job)
+    }
+
+    pub fn is_starved(&self) -> bool {
+        self.turns.is_starved(self.job.tenant)
+    }
+
+    /// The more this is, the sooner a tenant makes way: what it has for its weight, and for a turn, for how long.
+    pub fn surplus(&self, room: &Room, victim: &Job, ground: Ground) -> f64 {
+        let level = room.resident_bytes(victim.tenant) as f64 / victim.weight;
+        level * if ground == Ground::Lag { self.turns.served_s(victim.tenant) } else { 1.0 }
+    }
+
     pub fn may_touch(&self, group: &Group) -> bool {
-        self.snapshot.jobs[&group.job].may_suspend && !(group.job == self.id && self.job.is_coupled)
+        self.snapshot.jobs[&group.job].may_suspend && !(group.job == self.id && self.is_whole)
     }
 
     /// How far the tenant of this job is beyond its share.
@@ -152,11 +194,22 @@ impl<'a> Claimant<'a> {
 
     pub fn ground(&self, room: &Room, group: &Group) -> Option<Ground> {
         let victim = Some(&self.snapshot.jobs[&group.job]).filter(|_| self.may_touch(group))?;
-        let is_own_tenant = victim.tenant == self.job.tenant;
+        let is_open = victim.tenant != self.job.tenant
+            && (self.is_urgent || !self.turns.is_turn_of(group.job, victim, self.job.tenant));
         let is_owed = self.is_within_share && self.excess_bytes(room, victim) > 0;
-        if !is_own_tenant && is_owed && !self.does_without(room, victim) {
+        if is_open && is_owed && !self.does_without(room, victim) {
             return Some(Ground::Weight);
         }
+        self.ground_after_waiting(victim, group).or_else(|| {
+            (is_open
+                && self.may_take_turn
+                && self.turns.may_displace(self.snapshot, self.id, group))
+            .then_some(Ground::Lag)
+        })
+    }
+
+    fn ground_after_waiting(&self, victim: &Job, group: &Group) -> Option<Ground> {
+        let is_own_tenant = victim.tenant == self.job.tenant;
         let is_blocked = !victim.shortages.is_empty();
         let is_held_up = group.is_idle && victim.wanted_bytes() > 0;
         let (turn_s, resident_s) = match is_held_up {

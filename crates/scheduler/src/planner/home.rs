@@ -11,6 +11,7 @@
 //!
 //! The order hardly changes, so checkpoints can be put in advance on the machines that will be kept.
 
+use super::placement::RENT;
 use super::survey::{Standing, Survey, Work};
 use crate::parameters::{
     CONFIRM_S, DEAD_BAND, HORIZON_S, LAG_BOUND_S, MANY_THREADS, MEMORY_S, READING_S, TOLERANCE,
@@ -28,6 +29,16 @@ const ENOUGH: f64 = 1.0 - TOLERANCE / 2.0;
 /// to the luck of a few nodes.
 const FEW_MACHINES: f64 = 2.5;
 const FEW_THREADS: u64 = 7;
+/// A rival with less of the cluster than this has its share by weights. It cannot be why a borrower's share fell by much.
+const LEAST_RIVAL: f64 = 0.04;
+/// The way back may use up this much of a tenant's tolerance. The rest is for the way out, and for all other errors.
+const MOST_RETURN_ERROR: f64 = TOLERANCE / 2.0;
+/// This part of the cluster may stand idle beside packed borrowers, and so many seconds of all of it beyond that.
+const BEARABLE_WASTE: f64 = TOLERANCE / 2.0;
+const MOST_WASTE_S: f64 = 0.3;
+/// A whole spare machine is kept if the way back then costs this much less.
+const SPARE_SAVING: f64 = TOLERANCE / 10.0;
+const WHOLE_SPARE: f64 = 0.99;
 /// A packing is undone once large jobs have waited much for this long.
 const WAITERS_S: f64 = MEMORY_S / 4.0;
 
@@ -40,17 +51,28 @@ pub struct Home {
     pub binds: bool,
     /// Whether most of its threads have a checkpoint on another node.
     pub is_warm: bool,
+    /// Set in one plan, when it has just been left unpacked: the part of its share that the way back would cost it.
+    pub left_unpacked: Option<f64>,
     is_large: bool,
+    /// The part of a machine that it keeps beyond its share. That is chosen once for each packing.
+    spare_part: f64,
+    /// For how much longer it is spread evenly, now that it is no longer packed.
+    growing_back_s: f64,
     /// The part of the cluster that the tenant has been used to.
     pub usual_part: f64,
     /// For how long its share has been far from the forecast.
     unforeseen_s: f64,
     /// After that has undone its packing, it is not packed again for so long.
     cooldown_s: f64,
+    /// For how long rivals have pressed it, and how long they must before it is packed.
+    pressed_s: f64,
+    patience_s: f64,
     /// How often its packing has lately been undone. Each time after the first adds to the wait.
     unpackings: f64,
     /// For how long large jobs have [waited much](wait_much), less the time since.
     waiters_s: f64,
+    /// The seconds of the whole cluster that have stood idle since it was packed, beyond what is bearable.
+    wasted_s: f64,
     /// For how long its machines have had too few CPUs.
     short_s: f64,
     /// What it has proved to need beyond its share, since fair share comes before packing.
@@ -69,6 +91,8 @@ struct Machine {
     due_cpus: f64,
     /// What is left by borrowers, and by tenants that get all they want.
     free_cpus: f64,
+    /// With less than this left, it is not worth holding.
+    least_cpus: f64,
     /// How many tenants have it in their cores.
     claims: usize,
 }
@@ -92,11 +116,13 @@ struct Draft {
     /// The threads that are under no order. Only their checkpoints are counted.
     staying_threads: u64,
     bytes: f64,
+    /// Its tiny threads are kept to their share of the nodes without a home.
+    has_own_nodes: bool,
     /// The time that all its threads would take to cross a link.
     crossing_s: f64,
 }
 
-/// `homes` has one for each tenant.
+/// `homes` has one for each tenant. A home is only a goal: the objective lets threads stay outside it where that pays.
 pub fn redraw(survey: &Survey, homes: &mut [Home], elapsed_s: f64) {
     let (mut machines, mut drafts) = take_stock(survey);
     let machine_cpus = ratio(survey.cpus, machines.len() as f64);
@@ -111,19 +137,50 @@ pub fn redraw(survey: &Survey, homes: &mut [Home], elapsed_s: f64) {
         false => -elapsed_s,
     };
 
+    count_waste(survey, homes, &drafts, elapsed_s);
+
     // Every borrower gives machines up before any takes more.
     for (tenant, (home, draft)) in homes.iter_mut().zip(&mut drafts).enumerate() {
         let (standing, was_binding) = (&survey.tenants[tenant], home.binds);
         home.follow_share(survey, tenant, machine_cpus, elapsed_s);
+        let crossing_s = draft.each_cpu_s(standing);
+        home.doubt_the_forecast(standing, crossing_s, elapsed_s);
         home.waiters_s = (home.waiters_s + waited_s).clamp(0.0, WAITERS_S);
+        // Enough threads to fill a machine get back to it before the tenant has missed its share.
+        let is_quick = draft.each_cpu_s(standing) * machine_cpus <= TOLERANCE * HORIZON_S;
+        let usual_cpus = home.usual_part * survey.cpus;
+        let [return_error, with_spare] = [SPARE, WHOLE_SPARE]
+            .map(|it| draft.return_error(standing, usual_cpus, machine_cpus, it));
+        if !was_binding {
+            let frees_enough =
+                survey.cpus - standing.lasting >= (1.0 + FEW_MACHINES) * machine_cpus;
+            let pays = frees_enough && return_error - with_spare > SPARE_SAVING;
+            home.spare_part = if pays { WHOLE_SPARE } else { SPARE };
+        }
+        let can_return = is_quick || return_error <= MOST_RETURN_ERROR;
+        // A rival that is only expected back starts no packing.
+        let is_there =
+            was_binding || standing.entitled < (1.0 + 2.0 * DEAD_BAND) * standing.lasting;
+        let is_pressed = is_there && home.must_bind(survey, standing, &rivals, machine_cpus);
         home.binds = !draft.holdings.is_empty()
-            && draft.can_return(standing, machine_cpus)
-            && home.must_bind(survey, standing, &rivals, machine_cpus)
-            && !home.cramps_ranks(survey, tenant, &machines);
+            && !draft.has_own_nodes
+            && can_return
+            && is_pressed
+            && (was_binding || home.pressed_s >= home.patience_s);
         if was_binding && !home.binds {
             home.cooldown_s = home.cooldown_s.max(MEMORY_S / 2.0 * (home.unpackings - 0.5));
             home.unpackings += 1.0;
+            // A packing that was soon undone cost more than it freed.
+            if home.pressed_s - home.patience_s < MEMORY_S {
+                home.patience_s = (2.0 * home.pressed_s.max(READING_S)).min(MEMORY_S);
+            }
         }
+        home.growing_back_s = if home.binds { MEMORY_S } else { home.growing_back_s - elapsed_s };
+        let is_news =
+            is_pressed && (home.pressed_s..home.pressed_s + elapsed_s).contains(&READING_S);
+        home.left_unpacked = (is_news && !can_return).then_some(return_error);
+        home.pressed_s = if is_pressed { home.pressed_s + elapsed_s } else { 0.0 };
+        home.patience_s = (home.patience_s - TOLERANCE * elapsed_s).max(0.0);
         smooth(&mut home.unpackings, 0.0, elapsed_s, HORIZON_S);
         draft.share_cpus = standing.lasting + home.extra_cpus;
         draft.adopt(&machines, home, was_binding && home.binds);
@@ -133,7 +190,8 @@ pub fn redraw(survey: &Survey, homes: &mut [Home], elapsed_s: f64) {
                 draft.choose(&machines, home.is_warm);
             }
             // It gives up nothing that it is still entitled to, whatever is forecast.
-            draft.shrink(&machines, draft.share_cpus.max(standing.entitled), was_binding);
+            let share_cpus = draft.share_cpus.max(standing.entitled);
+            draft.shrink(&machines, share_cpus, home.spare_part, was_binding);
             draft.book(&mut machines);
         }
     }
@@ -144,7 +202,8 @@ pub fn redraw(survey: &Survey, homes: &mut [Home], elapsed_s: f64) {
             // A rival that is leaving goes bit by bit, and soon the home will not bind at all.
             let is_short = draft.booked_cpus.iter().sum::<f64>() < ENOUGH * draft.share_cpus;
             home.short_s = if is_short { home.short_s + elapsed_s } else { 0.0 };
-            if is_short && home.short_s < 2.0 * READING_S {
+            let crossing_s = draft.each_cpu_s(&survey.tenants[tenant]);
+            if is_short && home.short_s < (2.0 * READING_S).max(crossing_s / TOLERANCE) {
                 draft.share_cpus = draft.booked_cpus.iter().sum();
             }
             draft.grow(&mut machines, |cpu| largest.is_none_or(|job| cpu.meets(job.need)));
@@ -155,17 +214,30 @@ pub fn redraw(survey: &Survey, homes: &mut [Home], elapsed_s: f64) {
     }
 }
 
+/// All packings are undone for some minutes if rivals prove unable to use the machines that were freed, since fair share
+/// comes first. That is no help to a borrower that is ahead of its share, and it costs one of slow threads more.
+fn count_waste(survey: &Survey, homes: &mut [Home], drafts: &[Draft], elapsed_s: f64) {
+    let is_ahead = |it: &Standing| it.lag_s < -LAG_BOUND_S / 6.0;
+    let (part, mut is_too_much) = (survey.wasted_part(), false);
+    for ((home, draft), standing) in homes.iter_mut().zip(drafts).zip(&survey.tenants) {
+        let counts = home.binds && !is_ahead(standing);
+        let more_s = (f64::from(counts) * part - BEARABLE_WASTE) * elapsed_s;
+        home.wasted_s = (home.wasted_s + more_s).max(0.0);
+        is_too_much |= home.wasted_s > MOST_WASTE_S + draft.each_cpu_s(standing);
+    }
+    let each = homes.iter_mut().zip(&survey.tenants);
+    for (home, _) in each.filter(|it| is_too_much && !is_ahead(it.1)) {
+        (home.wasted_s, home.cooldown_s) = (0.0, 2.0 * HORIZON_S);
+    }
+}
+
 /// Whether much of the cluster is due to threads that often wait for others. They can neither keep machines of their own busy,
 /// nor have their share on just enough of them. So beside them nobody is packed, and weights alone hand CPU over.
+/// The objective prices the gaps that ranks leave, but knows nothing of threads that have yet to be spawned.
 fn wait_much(survey: &Survey) -> bool {
     let due_cpus = |job: &Work| job.demand * survey.tenants[job.tenant].pace();
     // With many ranks for each CPU, one fills another's gaps.
-    let waits = |job: &&Work| {
-        let are_few = (job.threads as f64) < 6.0 * due_cpus(job);
-        are_few
-            && (job.fleeting
-                || (job.is_wide() && !job.is_resting() && job.busy_part < 1.0 - 2.0 * TOLERANCE))
-    };
+    let waits = |job: &&Work| job.fleeting && (job.threads as f64) < 6.0 * due_cpus(job);
     survey.jobs.iter().filter(waits).map(|job| job.demand).sum::<f64>() > DEAD_BAND * survey.cpus
 }
 
@@ -204,17 +276,25 @@ impl Home {
         &self.machines[..self.machines.len() * halves / 2]
     }
 
-    fn follow_share(&mut self, survey: &Survey, tenant: usize, machine_cpus: f64, elapsed_s: f64) {
-        let standing = &survey.tenants[tenant];
+    pub fn is_growing_back(&self) -> bool {
+        !self.binds && self.growing_back_s > 0.0
+    }
+
+    /// A packing is undone if the share stays far from the forecast. That takes longer for threads that are slow to
+    /// cross, since a dip in a rival's demand would be over before they had gone there and back.
+    fn doubt_the_forecast(&mut self, standing: &Standing, crossing_s: f64, elapsed_s: f64) {
         let foreseen = standing.lasting / 2.0..(1.0 + 2.0 * DEAD_BAND) * standing.lasting;
         let is_unforeseen = self.binds && !foreseen.contains(&standing.entitled);
         self.unforeseen_s = if is_unforeseen { self.unforeseen_s + elapsed_s } else { 0.0 };
-        self.cooldown_s = if self.unforeseen_s > 3.0 * CONFIRM_S {
+        self.cooldown_s = if self.unforeseen_s > 3.0 * CONFIRM_S.max(crossing_s) {
             MEMORY_S
         } else {
             self.cooldown_s - elapsed_s
         };
+    }
 
+    fn follow_share(&mut self, survey: &Survey, tenant: usize, machine_cpus: f64, elapsed_s: f64) {
+        let standing = &survey.tenants[tenant];
         // One of many jobs that arrive together is entitled to more, for a moment, than the nodes that it starts on.
         let own = || survey.jobs.iter().filter(|it| it.tenant == tenant);
         let held_part = ratio(own().map(|it| it.nodes as f64).sum(), survey.sites.len() as f64);
@@ -236,30 +316,15 @@ impl Home {
 
         if !self.binds {
             self.extra_cpus = 0.0;
-        } else if standing.are_weights_failing() && standing.lag_s > LAG_BOUND_S / 2.0 {
+        } else if standing.are_weights_failing()
+            && standing.lag_s > LAG_BOUND_S / 2.0
+            && standing.treatment.shortfall() > TOLERANCE
+        {
             self.extra_cpus += machine_cpus * elapsed_s / (MEMORY_S / 4.0);
         }
     }
 
-    /// Whether a large coupled job cannot have its CPU on the machines that hold its tenant's share. Ranks come whole, and all
-    /// keep the pace of those on the fullest machine. A packing is undone for that only once the tenant is short.
-    fn cramps_ranks(&self, survey: &Survey, tenant: usize, machines: &[Machine]) -> bool {
-        let standing = &survey.tenants[tenant];
-        let is_cramped = |job: &Work| {
-            let own = self.machines.iter().filter_map(|&id| find(machines, id));
-            let mut cpus = Vec::from_iter(own.map(|at| machines[at].cpus));
-            let kept = if self.binds { cpus.len() } else { 0 };
-            cpus.resize(machines.len(), ratio(survey.cpus, machines.len() as f64));
-            let count = fewest(standing.lasting, SPARE, &cpus).len().max(kept);
-            let rank_cpus = (1.0 - TOLERANCE) * survey.job_due(job) / job.threads as f64;
-            let places = cpus[..count].iter().map(|cpus| (cpus / rank_cpus).floor());
-            places.sum::<f64>() < job.threads as f64
-        };
-        let mut wide = survey.jobs.iter().filter(|job| job.tenant == tenant && job.is_wide());
-        (!self.binds || standing.is_short()) && wide.any(is_cramped)
-    }
-
-    /// Rivals press once one of them contends, or they are due a third of the cluster, until that is a quarter.
+    /// Rivals press once a large one contends, or they are due a third of the cluster, until that is a quarter.
     /// One whose demand is in doubt starts no packing.
     fn must_bind(
         &self,
@@ -273,15 +338,15 @@ impl Home {
             && usual_cpus - own.lasting > (DEAD_BAND * usual_cpus).min(FEW_MACHINES * machine_cpus);
         let rivals =
             || rivals.iter().filter(|it| it.id != own.id && (self.binds || it.peak.is_none()));
-        let has_it_back =
-            own.lasting > ENOUGH * usual_cpus && !rivals().any(|it| it.will_contend());
+        let is_contended =
+            rivals().any(|it| it.will_contend() && it.lasting > LEAST_RIVAL * survey.cpus);
+        let has_it_back = own.lasting > ENOUGH * usual_cpus && !is_contended;
         let most_cpus = survey.cpus / if self.binds { 4.0 } else { 3.0 };
         // Threads that run most of the time are too few for a node to be evened out on just enough machines.
         own.believed > own.lasting * if self.binds { 1.0 + DEAD_BAND } else { 1.5 }
             && self.cooldown_s <= 0.0
             && (is_pushed_back || (self.binds && !has_it_back))
-            && (rivals().any(|it| it.will_contend())
-                || rivals().map(|it| it.lasting).sum::<f64>() > most_cpus)
+            && (is_contended || rivals().map(|it| it.lasting).sum::<f64>() > most_cpus)
             && if self.binds { self.waiters_s < WAITERS_S } else { self.waiters_s == 0.0 }
     }
 }
@@ -293,6 +358,7 @@ fn take_stock(survey: &Survey) -> (Vec<Machine>, Vec<Draft>) {
         let machine = by_id.entry(site.machine).or_default();
         (machine.id, machine.rack, machine.cpu) = (site.machine, site.rack, Some(site.cpu));
         machine.cpus += site.steady_cpus;
+        machine.least_cpus += RENT * site.steady_cpus;
         machine.free_cpus += site.steady_cpus;
         machine.memory_bytes += site.memory_bytes;
     }
@@ -306,6 +372,7 @@ fn take_stock(survey: &Survey) -> (Vec<Machine>, Vec<Draft>) {
         let (due_cpus, bytes) =
             (survey.due(lot) * threads, (lot.bytes + lot.wanted_bytes) * threads);
         draft.bytes += bytes;
+        draft.has_own_nodes |= survey.jobs[lot.job].has_own_nodes;
         draft.crossing_s += survey.crossing_s(lot) * threads;
         if let Some(at) = places[lot.at] {
             let held = draft.holdings.entry(at).or_default();
@@ -313,9 +380,12 @@ fn take_stock(survey: &Survey) -> (Vec<Machine>, Vec<Draft>) {
             held.bytes += bytes;
             held.threads += lot.threads;
             machines[at].due_cpus += due_cpus;
-            if !survey.tenants[tenant].will_contend() {
-                machines[at].free_cpus = (machines[at].free_cpus - due_cpus).max(0.0);
-            }
+            // One that wants about its share contends now and then, and a home must not change each time.
+            let it = &survey.tenants[tenant];
+            let ease = ratio(it.potential - it.believed, 2.0 * DEAD_BAND * it.potential);
+            let part = ease.clamp(0.0, 1.0);
+            let taken_cpus = f64::from(!it.will_contend()) * part * due_cpus;
+            machines[at].free_cpus = (machines[at].free_cpus - taken_cpus).max(0.0);
         }
         if lot.order.is_some() {
             continue;
@@ -327,6 +397,10 @@ fn take_stock(survey: &Survey) -> (Vec<Machine>, Vec<Draft>) {
             }
         }
     }
+    // Threads that are suspended or lost will want their memory again.
+    for job in survey.jobs.iter().filter(|job| !job.young) {
+        drafts[job.tenant].bytes += job.lost_ranks as f64 * ratio(job.bytes, job.threads as f64);
+    }
     (machines, drafts)
 }
 
@@ -336,7 +410,7 @@ fn find(machines: &[Machine], id: u32) -> Option<usize> {
 
 impl Machine {
     fn is_taken(&self) -> bool {
-        self.free_cpus < TOLERANCE * self.cpus
+        self.free_cpus < self.least_cpus
     }
 
     /// In tenths of the machine, so that slight differences count for nothing.
@@ -350,10 +424,28 @@ impl Draft {
         self.holdings.get(&at).copied().unwrap_or_default()
     }
 
-    /// Whether enough threads to fill a machine can get back to it before the tenant has missed its share.
-    fn can_return(&self, standing: &Standing, machine_cpus: f64) -> bool {
-        ratio(self.crossing_s, standing.believed.max(standing.waking_demand)) * machine_cpus
-            <= TOLERANCE * HORIZON_S
+    /// The time that a link takes over enough of its threads to keep a CPU busy.
+    fn each_cpu_s(&self, standing: &Standing) -> f64 {
+        ratio(self.crossing_s, standing.believed.max(standing.waking_demand))
+    }
+
+    /// The part of its share that a packed tenant would miss in the window that ends when it has grown back.
+    /// It has all of its own machines at once, and gains the other CPUs one by one as threads land.
+    fn return_error(
+        &self,
+        standing: &Standing,
+        usual_cpus: f64,
+        machine_cpus: f64,
+        spare_part: f64,
+    ) -> f64 {
+        let demand = standing.believed.max(standing.waking_demand);
+        let kept = (ratio(standing.lasting, machine_cpus) + spare_part).ceil();
+        let lacking_cpus = (usual_cpus.min(demand) - kept * machine_cpus).max(0.0);
+        let links = kept.min(ratio(lacking_cpus, machine_cpus).ceil());
+        let each_cpu_s = self.each_cpu_s(standing);
+        let return_s = (each_cpu_s * ratio(lacking_cpus, links)).min(HORIZON_S);
+        let lost_cpu_s = lacking_cpus * return_s.midpoint(each_cpu_s);
+        ratio(lost_cpu_s, standing.lasting * (HORIZON_S - return_s) + usual_cpus * return_s)
     }
 
     /// Starts from the order as it was. One that does not bind follows the tenant's threads. After a
@@ -395,6 +487,7 @@ impl Draft {
     fn usefulness(&self, machines: &[Machine], at: usize) -> impl Ord + use<> {
         let (machine, held) = (&machines[at], self.held(at));
         let others_cpus = (machine.due_cpus - held.due_cpus).max(machine.cpus - machine.free_cpus);
+        let others_cpus = others_cpus.min(machine.cpus - machine.least_cpus);
         (machine.tenths(others_cpus), Reverse(held.bytes as u64))
     }
 
@@ -407,12 +500,12 @@ impl Draft {
     /// Gives up the last machines for as long as the rest would do. Once packed it takes a clear excess
     /// to begin, so that a share on the edge does not flap. So it does to give up a machine on which many
     /// other threads have their checkpoints, since those would all go cold.
-    fn shrink(&mut self, machines: &[Machine], share_cpus: f64, is_packed: bool) {
+    fn shrink(&mut self, machines: &[Machine], share_cpus: f64, spare_part: f64, is_packed: bool) {
         let (mut cpus, mut bytes) = self.total(machines);
-        let mut spare = if is_packed { 2.0 * SPARE } else { SPARE };
+        let mut spare = spare_part + f64::from(is_packed) * SPARE;
         while let Some((last, held)) = self.kept.last().map(|&at| (&machines[at], self.held(at))) {
             if held.checkpoints as f64 >= MANY_THREADS {
-                spare = 2.0 * SPARE;
+                spare = spare_part + SPARE;
             }
             (cpus, bytes) = (cpus - last.free_cpus, bytes - last.memory_bytes);
             if cpus < share_cpus + spare * last.cpus
@@ -421,7 +514,7 @@ impl Draft {
                 break;
             }
             self.kept.pop();
-            spare = SPARE;
+            spare = spare_part;
         }
     }
 

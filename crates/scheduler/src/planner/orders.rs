@@ -98,7 +98,7 @@ impl Orders {
         self.withdraw(|_, open| open.done_at_s.is_some_and(|at_s| now_s >= at_s + REPORTS_DUE_S));
     }
 
-    /// Makes the orders match a survey that the rules have changed. `before` is each lot's count of
+    /// Makes the orders match a survey in which moves have been made. `before` is each lot's count of
     /// threads as it was, and `reasons` says why threads were sent to a lot.
     pub fn revise(
         &mut self,
@@ -128,7 +128,7 @@ impl Orders {
                     to: survey.sites[to].id,
                     threads: lots.iter().map(|lot| lot.threads).sum(),
                     named: named.clone(),
-                    is_exact: survey.jobs[job].is_redressed,
+                    is_exact: survey.jobs[job].is_exact,
                 };
                 let (from, tenant) =
                     (survey.sites[from].id, survey.tenants[survey.jobs[job].tenant].id);

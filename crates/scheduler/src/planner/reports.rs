@@ -81,10 +81,15 @@ impl Planner {
             let Some(job) = self.cluster.jobs.get_mut(&load.job) else { continue };
             let rise = job.report(now_s, id, load);
             let (since_s, cell) = (now_s - load.turned_ago.as_secs_f64(), &job.cells[&id]);
-            let least_cpus = cell.load.runnable * job.thread_cpus;
+            let least_cpus = cell.load.runnable * job.thread_cpus.min(1.0);
             self.accounts.correct_demand(job.tenant, since_s, rise, least_cpus);
         }
 
+        let held = report.jobs.iter().filter_map(|it| {
+            let bytes = it.memory_bytes as f64 + it.wanted_bytes as f64;
+            Some((self.cluster.jobs.get(&it.job)?.tenant, bytes))
+        });
+        node.freed.note_report(now_s, held);
         let mut bytes = report.memory.used_bytes as f64 + report.memory.wanted_bytes as f64;
         node.is_cramped = report.memory.wanted_bytes > 0;
         if node.is_cramped {

@@ -5,10 +5,16 @@
 
 mod fairness;
 mod gaps;
+mod heavy;
 mod machines;
+mod memory;
+mod objective;
 mod placing;
 mod readings;
 mod recovery;
 mod redress;
+mod small_machines;
 mod spike;
 mod talkers;
+mod tiny;
+mod wide;

@@ -243,8 +243,7 @@ fn large_jobs_that_arrive_together_mostly_start_where_they_can_stay() {
 }
 
 #[test]
-#[ignore = "expected to fail"]
-fn known_issue_of_large_jobs_that_arrive_together_only_the_first_is_placed_too_widely() {
+fn of_large_jobs_that_arrive_together_only_the_first_is_placed_too_widely() {
     arrive_together(|moved| moved.iter().all(|&threads| threads < 50));
 }
 
@@ -355,4 +354,20 @@ fn a_pinned_thread_that_would_free_next_to_nothing_stays_on_a_cramped_node() {
     world.set_draining(1, false);
     world.run(5.0);
     assert!(world.issued.iter().all(|it| it.order.job != small), "{:?}", world.issued);
+}
+
+#[test]
+fn a_node_that_is_short_of_memory_keeps_the_thread_that_is_due_most_of_its_cpu() {
+    let nodes =
+        [(0, 2.0, 1000), (1, 0.25, 4000)].map(|(id, cpus, mb)| Node::new(id, cpus, mb * MB));
+    let mut world = World::new(nodes, &[1.0, 9.0]);
+    world.set_draining(1, true);
+    world.submit_together(0..1, 3, 280 * MB, Habit::Busy);
+    world.run(3.0);
+    let owner = world.submit_sized(1, 1, |_| 250 * MB, Habit::Busy, CpuNeed::Level(1)).unwrap();
+    world.set_draining(1, false);
+    world.run_until(10.0, |world| !world.issued.is_empty());
+    world.run(5.0);
+    assert!(world.issued.iter().all(|it| it.order.job != owner), "{:?}", world.issued);
+    assert_eq!(world.nodes[0].wanted_bytes(), 0);
 }

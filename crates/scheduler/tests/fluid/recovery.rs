@@ -81,3 +81,18 @@ fn a_new_leader_repays_inherited_lags_only_once_it_knows_what_nodes_have_repaid(
     world.run(2.5);
     assert!(world.ledger.used(0, 1.0) > world.ledger.used(2, 1.0) / 2.0);
 }
+
+#[test]
+fn a_coupled_job_is_repaid_for_the_time_in_which_a_silent_node_stalled_it() {
+    let mut world = World::uniform(4, 1.0, &[1.0, 1.0]);
+    world.submit(0, 12, MB, Habit::Busy);
+    world.submit(1, 4, MB, Habit::Lockstep);
+    world.run(15.0);
+    world.nodes[1].is_struck = true;
+    world.run(3.0);
+    world.nodes[1].is_struck = false;
+    world.run(15.0);
+    // Its share is 2 CPUs, and 1.5 for 3 s. The node is known to be silent after half of that time.
+    let lack_cpu_s = 2.0 * 15.0 + 1.5 * 3.0 - 18.0 * world.ledger.used(1, 18.0);
+    assert!(lack_cpu_s < 1.5, "it lacks {lack_cpu_s} of the 4.5 CPU seconds that it lost");
+}

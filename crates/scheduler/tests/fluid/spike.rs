@@ -20,9 +20,13 @@ struct Story {
 
 impl Story {
     fn new(warm: bool) -> Self {
+        Self::drawn(warm, 0)
+    }
+
+    fn drawn(warm: bool, draw: u64) -> Self {
         let mut weights = vec![1.0; SMALL.end];
         (weights[BORROWER], weights[SPIKER]) = (2.0, 3.0);
-        let mut world = World::uniform(16, 1.5, &weights);
+        let mut world = World::uniform(16, 1.5, &weights).redrawn(draw);
         world.submit(SPIKER, 4, 8 * MB, Habit::Lockstep);
         world.run(1.0);
         let borrower = world.submit(BORROWER, 1900, 8 * MB, Habit::Busy);
@@ -174,6 +178,25 @@ fn a_shrunk_borrowers_checkpoints_stay_where_they_are_for_the_way_back() {
     let (Story { world, borrower, .. }, _) = settled_spike();
     for node in world.nodes_of(borrower) {
         assert_eq!(world.planner.retreat(node, borrower), []);
+    }
+}
+
+#[test]
+fn the_nodes_that_a_warm_borrower_left_get_their_large_threads_back() {
+    for draw in 0..3 {
+        let mut story = Story::drawn(true, draw);
+        let before = story.world.bytes(story.borrower);
+        let spike = story.spike();
+        story.run(10.0);
+        let packed = story.world.counts(story.borrower);
+        let left = Vec::from_iter((0..packed.len()).filter(|&node| packed[node] == 0));
+        assert!(left.len() >= 9);
+        story.end(spike);
+        story.run_until(Story::is_spread);
+        story.run(2.0);
+        let bytes = story.world.bytes(story.borrower);
+        let lacking = Vec::from_iter(left.iter().map(|&node| before[node] - bytes[node]));
+        assert!(lacking.iter().all(|&bytes| bytes < (64 * MB) as f64), "{lacking:?}");
     }
 }
 

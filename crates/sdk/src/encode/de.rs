@@ -25,7 +25,7 @@ pub(super) struct Doubts<'de> {
     pub has_guessed: bool,
     /// That part was the whole.
     pub is_root_buffered: bool,
-    /// A type reads other names than it writes, or has them in another order.
+    /// A type reads other names than it writes, has them in another order, or has left a field out.
     pub has_misplaced: bool,
     /// Fields that are written and never read, by a struct that misses none. Their loss is meant.
     pub unread_fields: Vec<PlacedName<'de>>,
@@ -240,13 +240,7 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         deserialize_bool() deserialize_i128() deserialize_u128() deserialize_f32() deserialize_f64()
         deserialize_char() deserialize_str() deserialize_string() deserialize_bytes() deserialize_byte_buf()
         deserialize_unit() deserialize_unit_struct(Name) deserialize_seq() deserialize_tuple(usize)
-        deserialize_ignored_any()
-    }
-
-    // A struct that flattens another gives no length, and may have no key.
-    fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
-        self.doubts.has_guessed |= self.cbor.datatype()? == Type::MapIndef;
-        self.item(visitor)
+        deserialize_map() deserialize_ignored_any()
     }
 
     fn deserialize_struct<V>(self, _: Name, fields: &'static [Name], visitor: V) -> Read<V::Value>
@@ -259,13 +253,9 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         }
     }
 
-    // A struct that flattens another is written as a map, where a field's name looks like any key.
+    // A hand-written `Serialize` may write a struct as a map, where a field's name looks like any key.
     fn deserialize_identifier<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
-        match self.cbor.datatype()? {
-            Type::String => self.doubts.has_guessed = true,
-            Type::F64 => super::probe::note(|errors| errors.is_key_passed_on = true),
-            _ => {}
-        }
+        self.doubts.has_guessed |= self.cbor.datatype()? == Type::String;
         self.item(visitor)
     }
 
@@ -456,6 +446,8 @@ impl<'de> Entries<'_, 'de> {
             }
         }
         if reader.tag_among(&[SKIPPED])?.is_some() {
+            // It is read as its default, which may be another value.
+            reader.doubts.has_misplaced = true;
             reader.cbor.null()?;
             return Ok(true);
         }

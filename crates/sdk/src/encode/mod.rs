@@ -12,12 +12,13 @@
 //! | a name | [`NAME`], then its text and [its place](de::Place) the first time, and after that its number in order of appearance |
 //! | sequence | an array; in a long one, one tagged byte string stands for the leading `u8`s, `f32`s or `f64`s |
 //!
+//! A struct that flattens a field is refused, since serde does not say which field an entry belongs to, or that one wrote none.
+//!
 //! A job's threads all run one executable, so no other version of this code ever reads these bytes.
 //! `journal/sdk-encoding.md` compares the alternatives.
 
 mod de;
 mod digest;
-mod flattened;
 #[cfg(test)]
 mod nestings;
 mod probe;
@@ -152,18 +153,8 @@ impl serde::de::Error for Failure {
     }
 
     fn invalid_type(found: Unexpected, expected: &dyn Expected) -> Self {
-        probe::on_invalid_type(found, expected);
+        probe::on_invalid_type(found);
         Self::new(format_args!("invalid type: {found}, expected {expected}"))
-    }
-
-    fn missing_field(field: &'static str) -> Self {
-        probe::note(|errors| errors.missed.extend([field]));
-        Self::new(format_args!("missing field `{field}`"))
-    }
-
-    fn duplicate_field(field: &'static str) -> Self {
-        probe::note(|errors| errors.has_duplicate = true);
-        Self::new(format_args!("duplicate field `{field}`"))
     }
 
     fn invalid_value(found: Unexpected, expected: &dyn Expected) -> Self {

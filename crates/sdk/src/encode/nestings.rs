@@ -41,13 +41,13 @@ macro_rules! in_each {
         $check(vec![it(); 16], $must_arrive);
         $check(Cow::<T>::Owned(it()), $must_arrive);
         $check(wrapper::Limit(it()), $must_arrive);
-        $check(wrapper::Flat { flat: wrapper::Field { inner: it() } }, $must_arrive);
+        $check(wrapper::Field { inner: it() }, $must_arrive);
         $check(wrapper::Internal::Holds { inner: it() }, $must_arrive);
     };
 }
 
 fn check<T: Value>(value: T, must_arrive: bool) {
-    match decode_checked::<T>(&encode_checked(&value, Vec::new()).unwrap()) {
+    match encode_checked(&value, Vec::new()).and_then(|bytes| decode_checked::<T>(&bytes)) {
         Ok(arrived) => assert_eq!(arrived, value),
         Err(error) => assert!(!must_arrive, "{value:?}: {error}"),
     }
@@ -114,25 +114,7 @@ fn a_flattened_variant_with_no_field_never_changes() {
 }
 
 #[test]
-fn flattened_fields_that_explain_their_silence_arrive() {
-    types! {
-        struct Page { size: u8 }
-
-        #[serde(tag = "kind")]
-        enum Kind { Plain, Sized { size: u8 } }
-    }
-    nest(wrapper::Flat { flat: None::<Page> }, true);
-    nest(wrapper::Flat { flat: Some(Page { size: 1 }) }, true);
-    nest(vec![wrapper::Flat { flat: Some(Page { size: 1 }) }, wrapper::Flat { flat: None }], true);
-    nest(wrapper::Flat { flat: BTreeMap::<String, u8>::new() }, true);
-    nest(wrapper::Flat { flat: Kind::Plain }, true);
-    nest(wrapper::Flat { flat: Kind::Sized { size: 1 } }, true);
-}
-
-/// serde makes the very same calls for these as for a flattened struct with no fields, which is sound.
-#[test]
-#[ignore = "expected to fail"]
-fn known_issue_a_flattened_field_that_writes_nothing_never_changes() {
+fn a_flattened_field_is_refused_wherever_it_is() {
     types! {
         #[serde(untagged)]
         enum Mode { Fast {}, Exact {} }
@@ -142,53 +124,47 @@ fn known_issue_a_flattened_field_that_writes_nothing_never_changes() {
         struct Task { id: u8, #[serde(flatten)] mode: Mode }
 
         struct Both { #[serde(flatten)] mode: Mode, #[serde(flatten)] other: wrapper::Field<u8> }
+
+        struct Limited { #[serde(skip_serializing_if = "Option::is_none")] limit: Option<u32>, id: u8 }
+
+        struct Named { #[serde(skip_serializing_if = "Option::is_none")] limit: Option<u32>, name: u8 }
+
+        struct Siblings { #[serde(flatten)] first: Limited, #[serde(flatten)] second: Named }
+
+        enum External { Part { #[serde(flatten)] rest: Limited } }
+
+        #[serde(tag = "kind", content = "contents")]
+        enum Adjacent { Part { #[serde(flatten)] rest: Limited } }
     }
-    let inner = Both { mode: Mode::Exact {}, other: wrapper::Field { inner: 1 } };
-    check(wrapper::Internal::Holds { inner }, false);
-    nest(wrapper::Flat { flat: Task { id: 1, mode: Mode::Exact {} } }, false);
-    check(wrapper::Flat { flat: None::<Empty> }, false);
+    fn is_refused<T: Value>(value: T, (): ()) {
+        let error = encode_checked(&value, Vec::new()).expect_err("it flattens").to_string();
+        assert!(error.contains("remove that attribute"), "{error}");
+    }
+    fn everywhere<T: Value>(value: T) {
+        let nothing = ();
+        in_each!(is_refused(value, nothing));
+    }
+    let rest = || Limited { limit: None, id: 1 };
+    everywhere(Both { mode: Mode::Exact {}, other: wrapper::Field { inner: 1 } });
+    everywhere(wrapper::Flat { flat: Task { id: 1, mode: Mode::Exact {} } });
+    everywhere(wrapper::Flat { flat: None::<Empty> });
+    everywhere(wrapper::Flat { flat: BTreeMap::<String, u8>::new() });
+    everywhere(Siblings { first: rest(), second: Named { limit: Some(5), name: 2 } });
+    everywhere(External::Part { rest: rest() });
+    everywhere(Adjacent::Part { rest: rest() });
 }
 
-/// It is refused since it cannot be told from a flattened variant with no field, which would change.
 #[test]
-#[ignore = "expected to fail"]
-fn known_issue_a_flattened_struct_with_every_field_left_out_arrives() {
+fn an_untagged_variant_that_is_never_read_does_not_become_another() {
     types! {
-        struct Options { #[serde(skip_serializing_if = "Option::is_none")] limit: Option<u32> }
+        #[serde(untagged)]
+        enum Step { Up(u8), #[serde(skip_deserializing)] Down(u8) }
+
+        #[serde(untagged, expecting = "a side")]
+        enum Side { Left(u8), #[serde(skip_deserializing)] Right(u8) }
     }
-    nest(wrapper::Flat { flat: Options { limit: None } }, true);
-}
-
-types! {
-    struct Limited { #[serde(skip_serializing_if = "Option::is_none")] limit: Option<u32>, id: u8 }
-
-    struct Named { #[serde(skip_serializing_if = "Option::is_none")] limit: Option<u32>, name: u8 }
-
-    struct Siblings { #[serde(flatten)] first: Limited, #[serde(flatten)] second: Named }
-}
-
-fn siblings(first: Option<u32>, second: Option<u32>) -> Siblings {
-    Siblings { first: Limited { limit: first, id: 1 }, second: Named { limit: second, name: 2 } }
-}
-
-#[test]
-fn a_field_never_moves_to_a_flattened_namesake() {
-    types! {
-        struct Task { #[serde(skip_serializing_if = "Option::is_none")] limit: Option<u32>, #[serde(flatten)] rest: Limited }
-    }
-    nest(Task { limit: None, rest: Limited { limit: Some(5), id: 1 } }, false);
-    nest(Task { limit: Some(5), rest: Limited { limit: None, id: 1 } }, true);
-    nest(siblings(Some(5), None), true);
-    check(Cow::<Siblings>::Borrowed(Box::leak(siblings(Some(5), None).into())), true);
-    check(siblings(None, Some(5)), false);
-    check(vec![wrapper::Internal::Holds { inner: siblings(None, Some(5)) }], false);
-}
-
-/// serde hands over only a pointer to such a struct, so nothing tells where in it a field lies.
-#[test]
-#[ignore = "expected to fail"]
-fn known_issue_a_field_of_a_lists_item_never_moves_between_flattened_structs() {
-    check(vec![siblings(None, Some(5))], false);
+    nest(Step::Down(1), false);
+    nest(Side::Right(1), false);
 }
 
 #[test]
@@ -321,6 +297,5 @@ fn sound_values_arrive_wherever_they_are() {
         Options { limit: None, weights, kinds: vec![Kind::Second, Kind::Unknown, Kind::First] },
         true,
     );
-    nest(wrapper::Flat { flat: BTreeMap::from([("a".to_string(), 1u8)]) }, true);
     nest_twice(0.1f64, true);
 }

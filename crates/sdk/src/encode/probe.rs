@@ -4,10 +4,7 @@
 //! type is one, until no variant fits. So the value is written with one part replaced by an item that no type takes,
 //! and read back. A thread does that once for each *place*: a type, in a field of a variant of a type.
 
-use super::Failure;
-use super::flattened::Question;
 use super::shape::Shape;
-use minicbor::Encoder;
 use serde::de::{Expected, Unexpected};
 use std::any::type_name;
 use std::cell::RefCell;
@@ -16,10 +13,8 @@ use std::hash::{Hash, Hasher};
 use std::mem::{self, ManuallyDrop};
 use std::ops::Range;
 
-/// serde writes tags and flattened fields' names as `str`. A hand-written `Serialize` may so write data too.
+/// serde writes tags as `str`. A hand-written `Serialize` may so write data too.
 pub(super) const MOST_NAMES_IN_A_TYPE: usize = 1024;
-/// A flattened enum may write no part at all, so a map also gets this key. Its struct passes that on, and no variant takes it.
-pub(super) const POISON_KEY: f64 = f64::MIN;
 
 thread_local! {
     // Neither has a destructor, so that the destructors of a program's own thread-locals can still receive.
@@ -34,11 +29,6 @@ pub(super) struct Probe {
     pub has_cut: bool,
     /// The places that have been tried.
     cleared: BTreeSet<u64>,
-    answers: BTreeMap<u64, bool>,
-    /// The fields that the last question's reading missed.
-    missed: Vec<&'static str>,
-    /// Where the keys of the open maps of unknown length were written.
-    keys: Vec<Range<usize>>,
     names: BTreeMap<&'static str, BTreeSet<Box<str>>>,
     root: Shape,
     at: Position,
@@ -52,10 +42,6 @@ pub(super) enum Trial {
     Poison,
     /// These bytes are a text that may name a variant.
     Tag(Range<usize>),
-    /// About the map in this place.
-    Question(u64, Question),
-    /// Every question about a map has had a yes.
-    Silence,
 }
 
 /// How far the writing of one part has got.
@@ -63,7 +49,6 @@ pub(super) enum Trial {
 pub(super) struct Position {
     of_type: &'static str,
     is_key: bool,
-    has_tag: bool,
     place: Shape,
     variant: Shape,
     field: Shape,
@@ -104,41 +89,6 @@ impl Probe {
         is_due
     }
 
-    pub fn on_key(&mut self, bytes: Range<usize>) {
-        self.keys.push(bytes);
-    }
-
-    /// Adds a trial's entries, if one is due, to a map that may be a struct with flattened fields.
-    pub fn end_map(&mut self, len: usize, cbor: &mut Encoder<Vec<u8>>) -> Result<(), Failure> {
-        let keys = self.keys.split_off(self.keys.len() - len);
-        if self.trial.is_some() {
-            return Ok(());
-        } else if self.begin(self.at.variant, Trial::Poison) {
-            return Ok(cbor.f64(POISON_KEY)?.null()?.ok()?);
-        }
-        let keys = keys.into_iter().map(|key| &cbor.writer()[key]);
-        self.trial = Question::all(self.at.has_tag, keys)
-            .find_map(|question| {
-                let mut place = self.at.variant;
-                question.hash(&mut place);
-                match self.answers.get(&place.finish()) {
-                    Some(true) => None,
-                    Some(false) => Some(None),
-                    None => Some(Some(Trial::Question(place.finish(), question))),
-                }
-            })
-            .unwrap_or(Some(Trial::Silence));
-        match &self.trial {
-            Some(Trial::Question(_, question)) => question.write(&self.missed, cbor),
-            _ => Ok(()),
-        }
-    }
-
-    pub fn on_answer(&mut self, place: u64, answer: bool, errors: Errors) {
-        self.answers.insert(place, answer);
-        self.missed = Vec::from_iter(errors.missed);
-    }
-
     /// Begins a part, and returns what [`Self::leave`] needs. `None`: it is the one to replace.
     pub fn enter<T: ?Sized>(&mut self, is_key: bool) -> Option<Position> {
         let mut variant = self.root;
@@ -159,12 +109,12 @@ impl Probe {
         let Some((text, bytes)) = self.text.take() else { return };
         let names = self.names.entry(outer.of_type).or_default();
         if names.len() < MOST_NAMES_IN_A_TYPE || names.contains(&text) {
+            // An enum that lies directly in a tagged one writes its variant as a key.
+            place.add_name(&text);
+            self.begin(place, Trial::Tag(bytes));
             if is_key {
                 self.on_field(text.as_bytes())
             } else {
-                self.at.has_tag = true;
-                place.add_name(&text);
-                self.begin(place, Trial::Tag(bytes));
                 self.on_variant(&text)
             }
             self.names.entry(outer.of_type).or_default().insert(text);
@@ -188,19 +138,12 @@ impl Probe {
 /// What types have said as a value was read, even if another type then ignored it.
 #[derive(Default)]
 pub(super) struct Errors {
-    /// How often each kind of poison was refused.
+    /// How often the poison was refused.
     pub refused_values: usize,
-    pub refused_keys: usize,
     /// Those with a fixed text, as an untagged enum gives once it has tried every variant.
     pub verdicts: Vec<Box<str>>,
     /// An enum has no variant of the number that it was given.
     pub is_out_of_range: bool,
-    /// A struct has read [`POISON_KEY`] straight from the message.
-    pub is_key_passed_on: bool,
-    /// serde's buffer has refused it as a field's name.
-    pub is_key_no_field: bool,
-    pub has_duplicate: bool,
-    pub missed: BTreeSet<&'static str>,
     /// The message did not have the kind of item that was asked for.
     pub has_wrong_item: bool,
 }
@@ -208,7 +151,7 @@ pub(super) struct Errors {
 impl Errors {
     /// Whether the reading got as far as what was on trial.
     pub fn show_a_trial(&self) -> bool {
-        self.refused_values + self.refused_keys > 0 || self.has_duplicate || self.has_wrong_item
+        self.refused_values > 0 || self.has_wrong_item
     }
 }
 
@@ -225,14 +168,8 @@ pub(super) fn on_error<T>(why: &str) {
     note(|errors| errors.verdicts.extend((type_name::<T>() == "&str").then(|| why.into())));
 }
 
-pub(super) fn on_invalid_type(found: Unexpected, expected: &dyn Expected) {
-    note(|errors| {
-        errors.refused_values += usize::from(found == Unexpected::NewtypeStruct);
-        if found == Unexpected::Float(POISON_KEY) {
-            errors.refused_keys += 1;
-            errors.is_key_no_field |= expected.to_string() == "field identifier";
-        }
-    });
+pub(super) fn on_invalid_type(found: Unexpected) {
+    note(|errors| errors.refused_values += usize::from(found == Unexpected::NewtypeStruct));
 }
 
 pub(super) fn on_invalid_value(found: Unexpected, expected: &dyn Expected) {

@@ -1,6 +1,6 @@
 //! Writes serde's data model as the items that [the parent](super) lists.
 //!
-//! The format calls itself human-readable, as serde's buffer for flattened fields and tagged enums always does.
+//! The format calls itself human-readable, as serde's buffer for tagged enums always does.
 //! Otherwise a type such as `IpAddr` would be written in one form and read in the other.
 
 use super::de::Place;
@@ -13,7 +13,7 @@ use minicbor::Encoder;
 use minicbor::data::Tag;
 use serde::ser::{self, Serialize, Serializer};
 use std::hash::Hasher;
-use std::{any::type_name, mem, ops::Range, panic::Location, ptr};
+use std::{any::type_name, mem};
 
 /// A shorter sequence would not win back a packed run's header.
 const SHORTEST_PACKED: usize = 16;
@@ -46,21 +46,13 @@ pub(super) fn poison(value: &impl Serialize, probe: &mut Probe) -> Result<Vec<u8
 struct Writer {
     cbor: Encoder<Vec<u8>>,
     names: Vec<(Name, Place)>,
-    /// The addresses of the innermost value that is being written.
-    within: Range<usize>,
     shape: Shape,
     probe: Option<Probe>,
 }
 
 impl Writer {
     fn new(bytes: Vec<u8>, probe: Option<Probe>) -> Self {
-        Self {
-            cbor: Encoder::new(bytes),
-            names: Vec::new(),
-            within: 0..0,
-            shape: Shape::default(),
-            probe,
-        }
+        Self { cbor: Encoder::new(bytes), names: Vec::new(), shape: Shape::default(), probe }
     }
 
     fn value<T: Serialize + ?Sized>(&mut self, value: &T) -> Done {
@@ -138,9 +130,6 @@ impl Item<'_> {
     #[inline]
     fn write<T: Serialize + ?Sized>(self, value: &T, is_key: bool) -> Done {
         let Self { writer, run } = self;
-        let start = ptr::from_ref(value).addr();
-        let len = if super::is_cow::<T>() { 0 } else { size_of_val(value) };
-        writer.within = start..start + len;
         let Some(probe) = &mut writer.probe else { return value.serialize(Item { writer, run }) };
         let Some(outer) = probe.enter::<T>(is_key) else {
             return Ok(writer.cbor.tag(POISON)?.ok()?);
@@ -331,7 +320,13 @@ impl<'a> Serializer for Item<'a> {
     }
 
     fn serialize_map(self, len: Option<usize>) -> Begun<'a> {
-        Ok(Parts { may_flatten: len.is_none(), ..self.writer.map(len)? })
+        match len {
+            Some(_) => self.writer.map(len),
+            None => Err(Failure::new(
+                "a field with `#[serde(flatten)]` could arrive changed, so remove that attribute; \
+                 a hand-written `Serialize` must give `serialize_map` its length",
+            )),
+        }
     }
 
     // A hand-written `Serialize` may miscount its fields, which JSON and positional formats never notice.
@@ -350,10 +345,7 @@ struct Parts<'a> {
     len: Option<usize>,
     written: usize,
     run: Option<Run>,
-    may_flatten: bool,
     owner: u16,
-    /// The addresses of the value whose parts these are.
-    within: Range<usize>,
     /// The shape of all that came before.
     outer: Shape,
     /// The sum of its members' shapes, since a hash table comes back in another order.
@@ -364,18 +356,7 @@ impl<'a> Parts<'a> {
     #[inline]
     fn new(writer: &'a mut Writer, len: Option<usize>) -> Self {
         let outer = mem::take(&mut writer.shape);
-        let within = writer.within.clone();
-        Self {
-            writer,
-            len,
-            written: 0,
-            run: None,
-            may_flatten: false,
-            owner: 0,
-            within,
-            outer,
-            members: 0,
-        }
+        Self { writer, len, written: 0, run: None, owner: 0, outer, members: 0 }
     }
 
     #[inline]
@@ -439,17 +420,6 @@ impl<'a> Parts<'a> {
         self.begin_member(value).map(|()| self.count_member())
     }
 
-    fn key(&mut self, key: &(impl Serialize + ?Sized)) -> Done {
-        let start = self.writer.cbor.writer().len();
-        self.begin_member(key)?;
-        if self.may_flatten
-            && let Some(probe) = &mut self.writer.probe
-        {
-            probe.on_key(start..self.writer.cbor.writer().len());
-        }
-        Ok(())
-    }
-
     fn end_member(&mut self, value: &(impl Serialize + ?Sized)) -> Done {
         self.writer.value(value).map(|()| self.count_member())
     }
@@ -472,10 +442,7 @@ impl<'a> Parts<'a> {
 
     #[inline]
     fn finish(self) -> Done {
-        let Self { writer, len, written, run, may_flatten, outer, members, .. } = self;
-        if may_flatten && let Some(probe) = &mut writer.probe {
-            probe.end_map(written, &mut writer.cbor)?;
-        }
+        let Self { writer, len, written, run, outer, members, .. } = self;
         let fields = mem::replace(&mut writer.shape, outer).finish();
         writer.shape.write_u64(fields.wrapping_add(members));
         if let Some(run) = run {
@@ -524,29 +491,10 @@ impl ser::SerializeMap for Parts<'_> {
     type Error = Failure;
 
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Done {
-        self.key(key)
+        self.begin_member(key)
     }
 
     fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Done {
-        self.end_member(value)
-    }
-
-    /// Fields of flattened structs may share a name. They differ in the code that writes them, or in where they lie.
-    #[track_caller]
-    fn serialize_entry<K: Serialize + ?Sized, V: Serialize + ?Sized>(
-        &mut self,
-        key: &K,
-        value: &V,
-    ) -> Done {
-        self.key(key)?;
-        if self.may_flatten && type_name::<K>() == "str" {
-            let address = Some(ptr::from_ref(value).addr())
-                .filter(|it| size_of_val(value) > 0 && self.within.contains(it));
-            self.writer.shape.write_u64(Location::caller().line().into());
-            self.writer
-                .shape
-                .write_u64(address.map_or(u64::MAX, |it| (it - self.within.start) as u64));
-        }
         self.end_member(value)
     }
 

@@ -91,12 +91,6 @@ generated! {
         Maybe(Option<u8>),
     }
 
-    struct Flattened {
-        id: u8,
-        #[serde(flatten)]
-        leaf: Leaf,
-    }
-
     #[serde(tag = "kind")]
     enum Internal {
         Empty,
@@ -108,7 +102,7 @@ generated! {
     enum Adjacent {
         Empty,
         Pair(u8, Option<()>),
-        Whole(Box<Flattened>),
+        Whole(Box<Leaf>),
     }
 
     #[serde(untagged)]
@@ -137,7 +131,6 @@ macro_rules! arrive_unchanged {
 arrive_unchanged! {
     structs_with_skipped_parts_arrive_unchanged: Leaf,
     wide_integers_arrive_unchanged: (u128, i128, BTreeMap<i128, Option<u128>>),
-    flattened_fields_arrive_unchanged: Flattened,
     internally_tagged_enums_arrive_unchanged: Internal,
     adjacently_tagged_enums_arrive_unchanged: Adjacent,
     untagged_enums_arrive_unchanged: Untagged,
@@ -263,7 +256,7 @@ fn a_nested_enum_never_becomes_a_variant_that_is_written_alike() {
         enum Buffered {
             Plain { by: u8 },
             Whole(Step),
-            Flat { #[serde(flatten)] step: Step },
+            Field { step: Step },
             Held { by: Option<Twins> },
         }
     }
@@ -278,7 +271,7 @@ fn a_nested_enum_never_becomes_a_variant_that_is_written_alike() {
     assert!(is_refused(Outer::Field { step: down() }));
     for hidden in [
         Buffered::Whole(down()),
-        Buffered::Flat { step: down() },
+        Buffered::Field { step: down() },
         Buffered::Held { by: Some(twin()) },
     ] {
         let mut values = vec![Buffered::Plain { by: 1 }];

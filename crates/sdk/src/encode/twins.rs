@@ -30,16 +30,6 @@ pub(super) fn doubt<T: Serialize + DeserializeOwned>(
                 "two variants of a tagged enum are written alike; give each a name of its own"
                     .into()
             }),
-            Some(Trial::Question(place, question)) => {
-                let (was_read, errors) = probe::watch(|| de::take::<T>(&bytes).is_ok());
-                probe.on_answer(place, question.answer(was_read, &errors), errors);
-                None
-            }
-            Some(Trial::Silence) => Some(
-                "a struct's flattened fields wrote nothing, and inside a `tag` or `untagged` enum or another \
-                 flattened field that can hide a variant; let them write a field, or do not flatten them"
-                    .into(),
-            ),
             None => {
                 probe.keep();
                 return Ok(None);
@@ -83,15 +73,13 @@ fn holds_without_a_panic(test: impl FnOnce() -> bool) -> bool {
     holds.unwrap_or(false)
 }
 
-/// Only a type that tries one variant after another refuses the same poison twice.
+/// A type that tries one variant after another ends with a verdict of its own, or refuses the same poison twice.
 fn untagged_inside<T>(errors: Errors, may_root_retry: bool) -> Option<String> {
     let prefix = "data did not match any variant of untagged enum ";
     let mut names = Vec::from_iter(errors.verdicts.iter().map(|it| it.trim_start_matches(prefix)));
     names.pop_if(|last| is_the_enum::<T>(last));
     let name = match names.first() {
-        Some(name) if errors.refused_values + errors.refused_keys > 1 => {
-            format!("the untagged enum `{name}`")
-        }
+        Some(name) => format!("the untagged enum `{name}`"),
         // Its last variant takes anything.
         None if errors.refused_values > 1 && !may_root_retry => "an untagged enum".into(),
         _ => return None,

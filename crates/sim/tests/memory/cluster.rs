@@ -359,6 +359,7 @@ impl Cluster {
                 Some(_) => {}
             }
         }
+        snapshot.jobs.values_mut().for_each(|job| job.awaits_peers = job.is_idle);
         snapshot
     }
 

@@ -1,4 +1,4 @@
-//! A store that release 7a560f1 wrote still opens, whole.
+//! A store that release 0.1.0 wrote still opens, whole.
 //!
 //! In `version-8`, thread 0 has two layers and a log. Thread 1 has no checkpoint, and most of its log is in
 //! the heap. Thread 2 has a kept checkpoint beside a newer one.

@@ -7,7 +7,7 @@ use super::ledger::{FlowId, Ledger, Signal, differs};
 use super::meter::Meter;
 use super::socket::{self, Status};
 use crate::bulk::{Socket, Tether};
-use crate::{Flow, Options, Urge};
+use crate::{Class, Flow, Options, Urge};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -24,6 +24,8 @@ const MIN_FOR_BULK: f64 = 0.25;
 /// How soon a flow that has stopped is noticed. The runtime's timer adds up to a millisecond.
 const TICK: Duration = Duration::from_millis(3);
 const TICK_WHILE_FAST: Duration = Duration::from_millis(1);
+/// Any other flow takes its rate from one in the background at once, so that need not be watched closely.
+const TICK_IN_BACKGROUND: Duration = Duration::from_millis(12);
 const TICK_WHILE_ONLY_RECEIVING: Duration = Duration::from_millis(10);
 /// How often rates are bargained over again, while the same flows go on.
 const ROUND: Duration = Duration::from_millis(10);
@@ -239,7 +241,13 @@ impl Task {
 
 impl Outflow {
     fn tick(&self) -> Duration {
-        if self.rate.is_some_and(|rate| rate > FAST) { TICK_WHILE_FAST } else { TICK }
+        if self.flow.class == Class::Background && !self.urge.hurried {
+            TICK_IN_BACKGROUND
+        } else if self.rate.is_some_and(|rate| rate > FAST) {
+            TICK_WHILE_FAST
+        } else {
+            TICK
+        }
     }
 
     /// Returns whether the flow goes on.

@@ -9,6 +9,7 @@ use crate::probe::ARCH_SET_CPUID;
 use parking_lot::Mutex;
 use std::arch::x86_64::{__cpuid_count, CpuidResult};
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 use tidewater_model::{Behaviour, CpuNeed, Job};
 
 /// What CPUID leaves in EAX, EBX, ECX and EDX. Only for a runner on which it faults.
@@ -36,19 +37,51 @@ fn repeatable(leaf: u32, subleaf: u32, [eax, ebx, ecx, edx]: [u32; 4]) -> [u32; 
     }
 }
 
+/// The processor's answers, by leaf and subleaf.
+pub type Answers = BTreeMap<(u32, u32), [u32; 4]>;
+
+static ANSWERS: Mutex<Answers> = Mutex::new(BTreeMap::new());
+
+/// What C libraries ask as they start. A node finds that out once for all its workers, since a runner must
+/// turn the faults off and on for each question, and in a virtual machine all three steps are slow.
+pub fn usual_answers() -> Answers {
+    static USUAL: LazyLock<Answers> = LazyLock::new(|| {
+        let leaves = (0..=0x24).chain(0x8000_0000..=0x8000_0008).chain([0x8000_001d]);
+        let subleaves = |leaf| match leaf {
+            0xd => 0..32,
+            4 | 7 | 0xb | 0x8000_001d => 0..5,
+            _ => 0..1,
+        };
+        let questions = leaves.flat_map(|leaf| subleaves(leaf).map(move |it| (leaf, it)));
+        questions.map(|(leaf, subleaf)| ((leaf, subleaf), ask(leaf, subleaf))).collect()
+    });
+    USUAL.clone()
+}
+
+pub fn remember(answers: Answers) {
+    *ANSWERS.lock() = answers;
+}
+
+fn ask(leaf: u32, subleaf: u32) -> [u32; 4] {
+    let CpuidResult { eax, ebx, ecx, edx } = __cpuid_count(leaf, subleaf);
+    [eax, ebx, ecx, edx]
+}
+
 fn real(leaf: u32, subleaf: u32) -> [u32; 4] {
     const MOST_REMEMBERED: usize = 1024;
-    static ANSWERS: Mutex<BTreeMap<(u32, u32), CpuidResult>> = Mutex::new(BTreeMap::new());
+    // These have no subleaves, so callers leave anything in that register.
+    let is_plain = matches!(leaf, 0..=2 | 0x8000_0000..=0x8000_0008);
+    let subleaf = if is_plain { 0 } else { subleaf };
     let mut answers = ANSWERS.lock();
     if answers.len() >= MOST_REMEMBERED {
         answers.clear();
     }
-    let CpuidResult { eax, ebx, ecx, edx } = *answers.entry((leaf, subleaf)).or_insert_with(|| {
+    let [eax, ebx, ecx, edx] = *answers.entry((leaf, subleaf)).or_insert_with(|| {
         // SAFETY: takes no pointer, and affects only this runner.
         let allow =
             |allowed: u64| unsafe { libc::syscall(libc::SYS_arch_prctl, ARCH_SET_CPUID, allowed) };
         allow(1);
-        let answer = __cpuid_count(leaf, subleaf);
+        let answer = ask(leaf, subleaf);
         allow(0);
         answer
     });

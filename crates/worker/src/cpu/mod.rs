@@ -2,10 +2,14 @@
 
 pub mod counter;
 pub mod cpuid;
+mod fast_calls;
 pub mod instruction;
 mod registers;
 mod switch;
+mod vcpu;
 pub mod vdso;
 
+pub use fast_calls::{CounterReaders, FastCalls};
 pub use registers::{FRAME_VECTOR_BYTES, Reg, Registers};
-pub use switch::{Fault, INTERRUPT_SIGNAL, Marking, Station, Trap, install_gate_and_handlers};
+pub use switch::{Fault, INTERRUPT_SIGNAL, Station, Trap, install_gate_and_handlers};
+pub use vcpu::Vcpu;

@@ -17,7 +17,7 @@
 //! by a jump, not by `sigreturn`, which is sound because no signal is ever blocked.
 
 use super::registers::{
-    DEFAULT_MXCSR, DEFAULT_X87_CONTROL, FORMAT, GENERAL_COUNT, IN_USE, MXCSR, PLAIN_FLAGS,
+    DEFAULT_MXCSR, DEFAULT_X87_CONTROL, FORMAT, GENERAL_COUNT, IN_USE, MXCSR, PLAIN_FLAGS, SSE,
     SSE_IN_USE, TRAP_FLAG, Zeroing,
 };
 use super::{Reg, Registers, vdso};
@@ -31,14 +31,16 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::{io, ptr};
 use tidewater_abi::GATE_ADDRESS;
-use tidewater_model::{Behaviour, CpuNeed, EXTENT_SPACE, Job, PAGE_BYTES};
+use tidewater_model::{Behaviour, CpuNeed, Job, LATE_SPACE, PAGE_BYTES};
 
 /// Sent by a runner's timer, and by whoever wants its attention.
 pub const INTERRUPT_SIGNAL: i32 = libc::SIGALRM;
 /// All of the worker's own code lies above this, and all of a thread's below.
-const WORKER_CODE_FROM: u64 = EXTENT_SPACE.end;
+const WORKER_CODE_FROM: u64 = LATE_SPACE.end;
 /// Where a call at the gate resumes. No flag is live there, so it can be reached by a plain jump.
 const GATE_RETURN: u64 = GATE_ADDRESS as u64 + 8;
+/// Ends a call of the vDSO by storing `r8` and `r9` at `rdx`. Threads are captured there, so it may not move.
+pub(super) const STORE_TIME: u64 = GATE_RETURN + 1;
 /// Leaves room to check a block of a file, and for an interrupt meanwhile.
 const SIGNAL_STACK_BYTES: usize = 192 << 10;
 
@@ -92,7 +94,7 @@ impl Fault {
 /// them on the stack, where a program that leaves bytes unset would find a difference in its replay.
 #[derive(Clone, Copy)]
 #[repr(u8)]
-pub enum Marking {
+enum Marking {
     Nothing,
     Xmm15,
     /// And `xmm31` and `k7`.
@@ -100,7 +102,7 @@ pub enum Marking {
 }
 
 impl Marking {
-    pub fn of(job: &Job) -> Self {
+    fn of(job: &Job) -> Self {
         match (job.cpu, FORMAT.zeroing) {
             _ if job.behaviour < Behaviour::V3 => Self::Nothing,
             (CpuNeed::Kind(_) | CpuNeed::Level(4), Zeroing::Avx512) => Self::Avx512,
@@ -123,6 +125,8 @@ pub struct Station {
     x87_control: Cell<u16>,
     zeroing: Zeroing,
     marking: Marking,
+    /// A call of the vDSO keeps `xmm0` to `xmm15`. Linux's does, and Go counts on that.
+    vdso_keeps: bool,
     interrupted: AtomicBool,
     came_by_gate: Cell<bool>,
     /// Set by the handler, if it is what ends an entry.
@@ -131,7 +135,7 @@ pub struct Station {
 
 impl Station {
     /// Makes the calling kernel thread a runner, for good.
-    pub fn occupy(fault_on_cpuid: bool, marking: Marking) -> io::Result<&'static Self> {
+    pub fn occupy(fault_on_cpuid: bool, job: &Job) -> io::Result<&'static Self> {
         let runner_fs_base;
         // SAFETY: a worker does not start without FSGSBASE.
         unsafe { asm!("rdfsbase {}", out(reg) runner_fs_base, options(nomem, nostack)) };
@@ -145,7 +149,8 @@ impl Station {
             default_mxcsr: DEFAULT_MXCSR,
             x87_control: Cell::new(0),
             zeroing: FORMAT.zeroing,
-            marking,
+            marking: Marking::of(job),
+            vdso_keeps: job.behaviour >= Behaviour::V4,
             interrupted: AtomicBool::new(false),
             came_by_gate: Cell::new(false),
             trap: Cell::new(None),
@@ -202,7 +207,9 @@ impl Station {
                 trap
             }
             (None, true) => {
-                registers.vectors.keep_control_words();
+                registers
+                    .vectors
+                    .keep_control_words(self.vdso_keeps && registers[Reg::Rdi] >= vdso::FIRST_CALL);
                 Trap::Gate
             }
             (None, false) => Trap::Interrupt,
@@ -240,6 +247,8 @@ pub fn install_gate_and_handlers(on_absent_page: fn(u64) -> bool) -> io::Result<
     make_signal_stack()?;
     // `jmp qword ptr gs:[0]`, which holds no address of this process, and at `GATE_RETURN` a `ret`.
     const GATE_CODE: [u8; 9] = [0x65, 0xff, 0x24, 0x25, 0, 0, 0, 0, 0xc3];
+    // `mov [rdx], r8; mov [rdx + 8], r9; ret`
+    const STORE_TIME_CODE: [u8; 8] = [0x4c, 0x89, 0x02, 0x4c, 0x89, 0x4a, 0x08, 0xc3];
     const _: () = assert!(offset_of!(Station, gate_entry) == 0);
     let lowest = (tidewater_gate as *const () as u64).min(libc::getpid as *const () as u64);
     if lowest < WORKER_CODE_FROM {
@@ -255,6 +264,7 @@ pub fn install_gate_and_handlers(on_absent_page: fn(u64) -> bool) -> io::Result<
         let flags = MapFlags::PRIVATE | MapFlags::FIXED_NOREPLACE;
         mm::mmap_anonymous(page, len, ProtFlags::READ | ProtFlags::WRITE, flags)?;
         page.cast::<[u8; 9]>().write(GATE_CODE);
+        ptr::write(STORE_TIME as *mut _, STORE_TIME_CODE);
         ptr::write(vdso::ADDRESS as *mut _, *vdso::image());
         mm::mprotect(page, len, MprotectFlags::READ | MprotectFlags::EXEC)?;
 
@@ -366,8 +376,11 @@ global_asm!(
     "cmp byte ptr gs:[{interrupted}], 0",
     "jne .Lleave",
     "mov rcx, gs:[{vectors}]",
-    // After the gate no vector register is in use. The x87 unit must be as new already.
-    "cmp qword ptr [rcx + {in_use}], 0; jne .Lrestore_vectors",
+    // After the gate no vector register is in use but those that the vDSO keeps. The x87 unit must be as new already.
+    "cmp qword ptr [rcx + {in_use}], 0; je .Lcheck_x87",
+    "cmp qword ptr [rcx + {in_use}], {sse}; jne .Lrestore_vectors",
+    "mov rax, [rdi + 16*8]; cmp rax, gs:[{gate_return}]; jne .Lrestore_vectors",
+    ".Lcheck_x87:",
     "fnstsw ax; test ax, ax; jnz .Lrestore_vectors",
     "fnstcw gs:[{x87_control}]",
     "cmp word ptr gs:[{x87_control}], {default_x87_control}; jne .Lrestore_vectors",
@@ -379,15 +392,25 @@ global_asm!(
     "kxorw k\\n, k\\n, k\\n",
     ".endr",
     ".Lzero_avx:",
-    "vzeroall; ldmxcsr [rcx + {mxcsr}]; jmp .Lvectors_done",
+    "vzeroall; ldmxcsr [rcx + {mxcsr}]",
+    "test byte ptr [rcx + {in_use}], {sse}; jz .Lvectors_done",
+    ".irp n, 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15",
+    "movaps xmm\\n, [rcx + {xmm0} + 16*\\n]",
+    ".endr",
+    "jmp .Lvectors_done",
     ".Lrestore_vectors:",
     "mov eax, esi; xor edx, edx; xrstor64 [rcx]",
     ".Lvectors_done:",
-    "test byte ptr [rcx + {in_use}], {sse}; jnz .Lmarked",
-    "cmp byte ptr gs:[{marking}], {xmm15}; jb .Lmarked; je .Lmark_xmm15",
-    "vpternlogd xmm31, xmm31, xmm31, 0xff; kxnorw k7, k7, k7",
+    "test byte ptr [rcx + {in_use}], {sse}; jz .Lmark_xmm15",
+    // After the vDSO, only the registers that it does not keep are marked.
+    "cmp byte ptr gs:[{vdso_keeps}], 0; je .Lmarked",
+    "mov rax, [rdi + 16*8]; cmp rax, gs:[{gate_return}]; je .Lmark_others; jmp .Lmarked",
     ".Lmark_xmm15:",
+    "cmp byte ptr gs:[{marking}], {xmm15}; jb .Lmarked",
     "pcmpeqd xmm15, xmm15",
+    ".Lmark_others:",
+    "cmp byte ptr gs:[{marking}], {xmm15}; jbe .Lmarked",
+    "vpternlogd xmm31, xmm31, xmm31, 0xff; kxnorw k7, k7, k7",
     ".Lmarked:",
     "mov rax, [rdi + {fs_base}]; wrfsbase rax",
     "mov rax, [rdi + 16*8]; cmp rax, gs:[{gate_return}]; je .Lregisters",
@@ -414,8 +437,13 @@ global_asm!(
     "mov rcx, gs:[{gate_return}]; mov [rax + 16*8], rcx",
     "mov qword ptr [rax + 17*8], {plain_flags}",
     "rdfsbase rcx; mov [rax + {fs_base}], rcx",
-    "mov rax, gs:[{vectors}]",
-    "fnstcw [rax]; fnstsw [rax + 2]; stmxcsr [rax + {mxcsr}]",
+    "mov rcx, gs:[{vectors}]",
+    "cmp rdi, {first_vdso_call}; jb .Lcontrol_words",
+    ".irp n, 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15",
+    "movaps [rcx + {xmm0} + 16*\\n], xmm\\n",
+    ".endr",
+    ".Lcontrol_words:",
+    "fnstcw [rcx]; fnstsw [rcx + 2]; stmxcsr [rcx + {mxcsr}]",
     "ldmxcsr gs:[{default_mxcsr}]; cld",
     "mov rax, gs:[{runner_fs_base}]; wrfsbase rax",
     ".Lleave:",
@@ -451,6 +479,9 @@ global_asm!(
     zeroing = const offset_of!(Station, zeroing),
     avx = const Zeroing::Avx as u8,
     marking = const offset_of!(Station, marking),
+    vdso_keeps = const offset_of!(Station, vdso_keeps),
+    first_vdso_call = const vdso::FIRST_CALL,
+    xmm0 = const SSE.start,
     xmm15 = const Marking::Xmm15 as u8,
     sse = const SSE_IN_USE,
     in_use = const IN_USE.start,

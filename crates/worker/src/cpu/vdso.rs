@@ -10,7 +10,7 @@ use tidewater_model::PAGE_BYTES;
 
 pub const ADDRESS: u64 = GATE_ADDRESS as u64 + PAGE_BYTES;
 /// Plus a system call's number, it is a call at the gate.
-const FIRST_CALL: u64 = 1 << 30;
+pub(super) const FIRST_CALL: u64 = 1 << 30;
 
 pub(super) fn image() -> &'static [u8; PAGE_BYTES as usize] {
     unsafe extern "C" {

@@ -23,7 +23,9 @@ pub struct CacheMemory {
     file: Option<Arc<File>>,
     has_userfault: bool,
     /// What it holds for good, beside its room.
-    pub kept_program_bytes: u64,
+    kept_program_bytes: u64,
+    /// It may hold this much of late files for good too.
+    late_code_bytes: Option<Arc<AtomicU64>>,
     room_bytes: Arc<AtomicU64>,
     largest_room_bytes: AtomicU64,
     trimming: Mutex<Option<JoinHandle<()>>>,
@@ -33,13 +35,14 @@ impl CacheMemory {
     pub fn create(setup: &Setup, has_userfault: bool) -> io::Result<Self> {
         let program = &setup.program.checksums;
         Ok(Self {
-            file: Some(Arc::new(create_memory(&setup.job.spec.inputs, program.most_bytes())?)),
+            file: Some(Arc::new(create_memory(&setup.job.spec, program)?)),
             has_userfault,
             kept_program_bytes: if has_userfault {
                 0
             } else {
                 most_kept_bytes(&setup.job.spec, program)
             },
+            late_code_bytes: setup.late.filter(|_| !has_userfault).map(|it| it.code_bytes.clone()),
             room_bytes: Arc::new(LEAST_ROOM_BYTES.into()),
             largest_room_bytes: LEAST_ROOM_BYTES.into(),
             trimming: Mutex::default(),
@@ -55,8 +58,12 @@ impl CacheMemory {
         self.has_userfault
     }
 
+    pub fn kept_program_bytes(&self) -> u64 {
+        self.kept_program_bytes + self.late_code_bytes.as_ref().map_or(0, |it| it.load(Relaxed))
+    }
+
     pub fn held_bytes(&self) -> u64 {
-        held_bytes(self.file()).saturating_sub(self.kept_program_bytes)
+        held_bytes(self.file()).saturating_sub(self.kept_program_bytes())
     }
 
     pub fn borrowed_bytes(&self) -> u64 {

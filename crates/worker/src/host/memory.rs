@@ -59,6 +59,7 @@ struct Handles {
     pagemap: Pagemap,
     mem: File,
     tracker: Option<Userfault>,
+    spares_counter: bool,
 }
 
 impl Memory {
@@ -230,6 +231,10 @@ impl Memory {
         check(done as i64).unwrap_or(0) as usize
     }
 
+    pub(super) fn spares_counter(&self) -> bool {
+        self.handles().is_ok_and(|it| it.spares_counter)
+    }
+
     fn handles(&self) -> io::Result<&Handles> {
         if let Some(handles) = self.0.handles.get() {
             return Ok(handles);
@@ -237,10 +242,12 @@ impl Memory {
         let mut hatch = self.0.hatch.lock();
         if let Some(socket) = &*hatch {
             let mut sent = descriptors::receive(socket)?.into_iter();
+            let spares_counter = descriptors::receive(socket).is_ok();
             *hatch = None;
             if let (Some(pagemap), Some(mem)) = (sent.next(), sent.next()) {
                 let (pagemap, tracker) = (Pagemap(pagemap.into()), sent.next().map(Userfault));
-                self.0.handles.get_or_init(|| Handles { pagemap, mem: mem.into(), tracker });
+                let handles = Handles { pagemap, mem: mem.into(), tracker, spares_counter };
+                self.0.handles.get_or_init(|| handles);
             }
         }
         self.0.handles.get().ok_or_else(|| io::Error::other("the worker did not start"))

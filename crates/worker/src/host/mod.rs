@@ -7,23 +7,28 @@
 
 mod channel;
 mod file_cache;
+mod late_files;
 mod link_memory;
 mod load;
 mod memory;
 mod process;
 mod remote_inputs;
+mod runners;
 
 pub use crate::checksums::{Checksums, ChecksumsBuilder};
 pub use crate::file_cache::{LEAST_ROOM_BYTES as LEAST_CACHE_ROOM_BYTES, most_kept_bytes};
 pub use crate::job_files::JobFile;
+pub use crate::late_files::{LateAnswer, LateRequest, MOST_LATE_REQUESTS};
 pub use crate::remote_inputs::ranges::{
     CachedRange, MOST_REQUESTS, RANGE_BYTES, RangeMap, RangeRequest,
 };
 pub use channel::{Backlogs, Receiver, Sender};
+pub use late_files::{LateChannel, LateSetup};
 pub use link_memory::LinkMemory;
 pub use load::Load;
 pub use memory::{Memory, Scan};
 pub use remote_inputs::{RangeChecksums, RemoteSetup};
+pub use runners::{ArbiterSetup, Runners};
 
 use crate::kernel::slice::{Slice, set_idle_class, set_slice};
 use crate::kernel::{descriptors, lease_clock};
@@ -38,6 +43,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::path::PathBuf;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::{io, time::Duration};
+use tidewater_model::thread_time::Times;
 use tidewater_model::{Job, ThreadId};
 
 #[derive(Clone, Debug)]
@@ -51,6 +57,7 @@ pub struct Setup<'a> {
     /// One for each of the job's inputs, in their order.
     pub inputs: &'a [JobFile],
     pub remote: Option<&'a RemoteSetup>,
+    pub late: Option<&'a LateSetup>,
     /// How many threads can run at once.
     pub runners: usize,
     /// Whether its kernel threads start with [`Slice::Short`].
@@ -59,8 +66,7 @@ pub struct Setup<'a> {
     pub spares_counter: bool,
     /// How late its timers may fire, so that one wake-up serves many. With any, mail also leaves once a tick.
     pub timer_slack: Duration,
-    /// The list of threads of a cgroup, which it enters as it starts.
-    pub cgroup: Option<PathBuf>,
+    pub arbiter: Option<&'a ArbiterSetup>,
     /// What it has yet to read is added to this.
     pub backlogs: Backlogs,
 }
@@ -72,7 +78,6 @@ pub struct Worker {
     processes: BTreeMap<Owner, Process>,
     /// The first process's, which outlasts it. All count their mail there.
     mail_page: (Arc<SharedPage>, Option<OwnedFd>),
-    is_in_cgroup: bool,
     class: Class,
     ended: Ended,
     busy: Mutex<BusyTime>,
@@ -93,7 +98,9 @@ struct Class {
 #[derive(Debug, Default)]
 struct Ended {
     cpu_time: Duration,
+    control_time: Duration,
     queued_time: Duration,
+    wait_times: Times,
     load: Load,
 }
 
@@ -112,11 +119,11 @@ impl Worker {
     }
 
     fn launch(setup: Setup, dirty_tracking: bool) -> io::Result<(Self, Sender, Receiver)> {
-        let (owner, is_in_cgroup) = (setup.owner, setup.cgroup.is_some());
+        let owner = setup.owner;
         let (process, page_file, sender, receiver) = Process::spawn(setup, dirty_tracking, None)?;
         let mail_page = (process.page.clone(), owner.and(Some(page_file)));
         let (processes, (class, ended, busy)) = ([(owner, process)].into(), Default::default());
-        Ok((Self { processes, mail_page, is_in_cgroup, class, ended, busy }, sender, receiver))
+        Ok((Self { processes, mail_page, class, ended, busy }, sender, receiver))
     }
 
     /// Starts a process for another thread, as [`Worker::spawn`] does for the first.
@@ -134,7 +141,9 @@ impl Worker {
     pub fn end_process(&mut self, thread: ThreadId) {
         let Some(process) = self.processes.remove(&Some(thread)) else { return };
         self.ended.cpu_time += process.cpu_time();
+        self.ended.control_time += process.control_time();
         self.ended.queued_time += process.queued_time();
+        self.ended.wait_times += process.wait_times();
         self.ended.load = self.ended.load.plus(process.load().totals());
     }
 
@@ -192,9 +201,9 @@ impl Worker {
         descriptors::send(&self.first().link_hatch, &Vec::from_iter(parts))
     }
 
-    /// Whether it says that its program never reads the time stamp counter.
+    /// Whether it found, before it ran anything, that its program never reads the time stamp counter.
     pub fn spares_counter(&self) -> bool {
-        self.first().page.spares_counter.load(Relaxed)
+        self.first().memory.spares_counter()
     }
 
     /// Whether it says that it died for want of kernel threads, before it ran anything.
@@ -226,11 +235,7 @@ impl Worker {
 
     /// Says whether it must keep to its rate, as at first, or only be guided by it in whether to spin.
     pub fn set_paced(&self, is_paced: bool) {
-        self.all().for_each(|it| it.page.set_paced(is_paced));
-    }
-
-    pub fn is_in_cgroup(&self) -> bool {
-        self.is_in_cgroup
+        self.all().for_each(|it| it.set_paced(is_paced));
     }
 
     /// Says whether another worker would use any CPU that this one leaves, so that it should not spin.
@@ -261,7 +266,7 @@ impl Worker {
 
     /// The size of the program's segments, if the worker holds them for good. That is not a part of the cache's room.
     pub fn kept_program_bytes(&self) -> u64 {
-        self.caches().map(|it| it.kept_program_bytes).sum()
+        self.caches().map(|it| it.kept_program_bytes()).sum()
     }
 
     /// What that cache holds, by the kernel's count.
@@ -284,14 +289,25 @@ impl Worker {
         self.ended.cpu_time + self.all().map(Process::cpu_time).sum::<Duration>()
     }
 
+    /// The part of that which was its control thread's, or zero if the kernel does not say.
+    pub fn control_time(&self) -> Duration {
+        self.ended.control_time + self.all().map(Process::control_time).sum::<Duration>()
+    }
+
     /// How long its kernel threads have waited for cores, or zero if the kernel does not say.
     pub fn queued_time(&self) -> Duration {
         self.ended.queued_time + self.all().map(Process::queued_time).sum::<Duration>()
     }
 
+    /// How long its threads have waited for anything but a CPU, by its own word.
+    pub fn wait_times(&self) -> Times {
+        self.all().fold(self.ended.wait_times, |sum, it| sum + it.wait_times())
+    }
+
     /// Sets the slice of every runner.
     pub fn set_slice(&mut self, slice: Slice) {
         self.class.slice = Some(slice);
+        self.all().filter_map(|it| it.for_arbiter.as_ref()).for_each(|it| *it.slice.lock() = slice);
         self.runners().for_each(|id| set_slice(id, slice));
     }
 
@@ -307,11 +323,9 @@ impl Worker {
         self.all().for_each(|it| it.set_favoured(is_favoured));
     }
 
-    /// Keeps each runner to one of the caller's cores, or ends that. Threads go to those at these positions first.
-    /// Says whether the runners had all started.
-    pub fn pin(&self, positions: Option<std::ops::Range<usize>>) -> bool {
-        // The kernel balances a process for each thread better than pins would.
-        self.processes.get(&None).is_none_or(|it| it.pin(positions))
+    /// The arbiter's handle on the process, if that was set up for one.
+    pub fn runners_of(&self, owner: Owner) -> Option<Arc<Runners>> {
+        self.processes.get(&owner)?.for_arbiter.clone()
     }
 
     fn runners(&self) -> impl Iterator<Item = i32> {
@@ -364,6 +378,11 @@ impl Worker {
     /// Whether any mail has moved since the last call, by the worker's own word.
     pub fn has_mail_moved(&self) -> bool {
         self.all().filter(|it| it.page.has_mail_moved.swap(false, Relaxed)).count() > 0
+    }
+
+    /// Whether it says that any thread's own code has run since the last call.
+    pub fn has_run(&self) -> bool {
+        self.all().filter(|it| it.page.has_run.swap(false, Relaxed)).count() > 0
     }
 
     /// How long each of a few dozen threads has run here, by the worker's own word.

@@ -1,10 +1,11 @@
 //! One of a worker's processes: how it starts, and what the kernel and its shared page say of it.
 
 use super::file_cache::CacheMemory;
-use super::{JobFile, Load, Memory, Receiver, Sender, Setup, channel};
+use super::{JobFile, Load, Memory, Receiver, Runners, Sender, Setup, channel};
 use crate::chute::Chute;
 use crate::frame::Greeting;
-use crate::kernel::slice::{allowed_cores, set_cores, set_favoured};
+use crate::grants::MOST_RUNNERS;
+use crate::kernel::slice::set_favoured;
 use crate::kernel::{self, descriptors, lease_clock};
 use crate::remote_inputs::RemoteFiles;
 use crate::shared_page::SharedPage;
@@ -15,6 +16,7 @@ use std::os::unix::net::{UnixDatagram, UnixStream};
 use std::process::Stdio;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::{io, time::Duration};
+use tidewater_model::thread_time::Times;
 use tidewater_model::{JobId, PAGE_BYTES};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::process::{Child, ChildStderr, Command};
@@ -25,13 +27,14 @@ pub struct Process {
     /// Never waited for, so `pid` stays this process's even after its death.
     _child: Arc<Child>,
     pid: Pid,
-    runners: usize,
+    pub for_arbiter: Option<Arc<Runners>>,
     pub page: Arc<SharedPage>,
     pub memory: Memory,
     pub file_cache: Arc<CacheMemory>,
     pub link_hatch: UnixDatagram,
     /// The last load, and the wrapping integrals that it was worked out from.
     seen: Mutex<(Load, [u64; 2])>,
+    waited: Mutex<(Times, crate::wait_times::Reader)>,
 }
 
 /// What a process has in common with its worker's earlier ones.
@@ -74,8 +77,12 @@ impl Process {
         let mut sent =
             vec![page_file.as_fd(), their_link_hatch.as_fd(), doorbell.as_fd(), file_cache.as_fd()];
         sent.extend(shared.map(|it| it.mail_page));
+        sent.extend(setup.late.map(|it| it.socket.as_fd()));
         sent.extend(setup.remote.iter().flat_map(|it| [it.slots.as_fd(), it.socket.as_fd()]));
         descriptors::send(&hatch, &sent)?;
+        let bells = Vec::from_iter(setup.arbiter.iter().flat_map(|it| &it.bells).map(AsFd::as_fd));
+        bells.chunks(descriptors::MOST_AT_ONCE).try_for_each(|it| descriptors::send(&hatch, it))?;
+        let arbiters_doorbell = setup.arbiter.map(|_| doorbell.try_clone()).transpose()?;
         let mut child = Command::new(&setup.exe)
             .args(["worker", &setup.job.id.to_string()])
             .env_clear()
@@ -98,29 +105,36 @@ impl Process {
             program: setup.program.clone(),
             inputs,
             remote_inputs: setup.remote.map_or_else(Vec::new, |remote| remote.inputs.to_vec()),
+            has_late_files: setup.late.is_some(),
             is_first: shared.is_none(),
-            runners: setup.runners.max(1),
+            runners: setup.runners.clamp(1, MOST_RUNNERS),
+            bells: bells.len(),
+            starts_low: setup.arbiter.is_some_and(|it| it.starts_low),
             timer_slack: setup.timer_slack,
             short_slices: setup.short_slices,
             spares_counter: setup.spares_counter,
-            cgroup: setup.cgroup,
+            cpuid: crate::cpu::cpuid::usual_answers(),
             dirty_tracking,
             has_userfault,
         };
         let (sender, receiver) =
             channel::open(channel, &greeting, (page.clone(), doorbell), setup.backlogs)?;
+        let for_arbiter = arbiters_doorbell.map(|doorbell| {
+            Arc::new(Runners::new(pid.as_raw_pid(), page.clone(), doorbell, greeting.runners))
+        });
         let child = Arc::new(child);
         let memory = Memory::new(pid, Arc::downgrade(&child), hatch, page.clone());
         Ok((
             Self {
                 _child: child,
                 pid,
-                runners: greeting.runners,
+                for_arbiter,
                 page,
                 memory,
                 file_cache,
                 link_hatch,
                 seen: Mutex::default(),
+                waited: Mutex::default(),
             },
             page_file,
             sender,
@@ -137,9 +151,13 @@ impl Process {
     }
 
     pub fn cpu_time(&self) -> Duration {
-        // The kernel's encoding of "the scheduler's clock of that process".
-        let clock = !self.pid.as_raw_pid() << 3 | 2;
-        kernel::read_clock(clock).unwrap_or_default()
+        kernel::process_cpu_time(self.pid.as_raw_pid())
+    }
+
+    pub fn control_time(&self) -> Duration {
+        let counters = std::fs::read_to_string(format!("/proc/{}/schedstat", self.pid()));
+        let ran_ns = counters.ok().and_then(|it| it.split(' ').next()?.parse().ok());
+        Duration::from_nanos(ran_ns.unwrap_or(0))
     }
 
     pub fn queued_time(&self) -> Duration {
@@ -151,24 +169,18 @@ impl Process {
         Duration::from_nanos(tasks.into_iter().flatten().flatten().filter_map(queued_ns).sum())
     }
 
+    pub fn set_paced(&self, is_paced: bool) {
+        let was_paced = self.page.is_paced();
+        self.page.set_paced(is_paced);
+        if is_paced && !was_paced {
+            super::runners::interrupt_busy(self.pid.as_raw_pid(), &self.page);
+        }
+    }
+
     pub fn set_favoured(&self, is_favoured: bool) {
         // Runners that have yet to start inherit this from the main thread.
         set_favoured(self.pid.as_raw_pid(), is_favoured);
         self.runners().for_each(|id| set_favoured(id, is_favoured));
-    }
-
-    pub fn pin(&self, positions: Option<std::ops::Range<usize>>) -> bool {
-        let (cores, runners) = (allowed_cores(), Vec::from_iter(self.runners().take(self.runners)));
-        if runners.len() < self.runners {
-            return false;
-        }
-        let (is_pinned, positions) = (positions.is_some(), positions.unwrap_or_default());
-        self.page.preferred_runners.store(positions.len() as u64, Relaxed);
-        let own = cores.chunks(1).cycle().skip(positions.start);
-        for (id, core) in runners.into_iter().zip(own) {
-            set_cores(id, if is_pinned { core } else { &cores });
-        }
-        true
     }
 
     pub fn runners(&self) -> impl Iterator<Item = i32> {
@@ -214,6 +226,12 @@ impl Process {
         load.mappings = self.page.mappings.load(Relaxed);
         load.mapped_threads = self.page.mapped_threads.load(Relaxed);
         *load
+    }
+
+    pub fn wait_times(&self) -> Times {
+        let (total, reader) = &mut *self.waited.lock();
+        *total += reader.read(&self.page.wait_times, lease_clock());
+        *total
     }
 
     pub fn pid(&self) -> u32 {

@@ -8,7 +8,9 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
-const SPACE_BYTES: usize = rustix::cmsg_space!(ScmRights(7));
+/// The kernel's limit.
+pub const MOST_AT_ONCE: usize = 253;
+const SPACE_BYTES: usize = rustix::cmsg_space!(ScmRights(MOST_AT_ONCE));
 
 pub fn send(socket: impl AsFd, descriptors: &[BorrowedFd]) -> io::Result<()> {
     let mut space = [MaybeUninit::uninit(); SPACE_BYTES];

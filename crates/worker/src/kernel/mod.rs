@@ -10,6 +10,10 @@ pub mod userfault;
 
 use std::{io, sync::atomic::AtomicU32, time::Duration};
 
+/// Makes any touch of a range fault, with no mapping of its own.
+pub const MADV_GUARD_INSTALL: i32 = 102;
+pub const MADV_GUARD_REMOVE: i32 = 103;
+
 /// The clock that leases are measured on. It counts time spent stopped or suspended.
 pub fn lease_clock() -> Duration {
     read_clock(libc::CLOCK_BOOTTIME).expect("every supported kernel has CLOCK_BOOTTIME")
@@ -44,6 +48,12 @@ pub fn read_clock(clock: libc::clockid_t) -> io::Result<Duration> {
         }
     })?;
     Ok(Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+}
+
+/// Zero if there is no such process.
+pub fn process_cpu_time(pid: i32) -> Duration {
+    // The kernel's encoding of "the scheduler's clock of that process".
+    read_clock(!pid << 3 | 2).unwrap_or_default()
 }
 
 pub fn own_cpu_time() -> Duration {

@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::{fd::AsRawFd, unix::fs::FileExt};
+use std::sync::OnceLock;
 use tidewater_model::PAGE_BYTES;
 
 pub const PAGEMAP_SCAN: u64 = 0xc060_6610;
@@ -17,9 +18,12 @@ const PRESENT: u64 = 1 << 3;
 const SWAPPED: u64 = 1 << 4;
 const ZERO_PAGE: u64 = 1 << 5;
 const HUGE: u64 = 1 << 6;
+/// No page, but a marker that makes any touch fault.
+const MARKER: u64 = 1 << 8;
 
 /// In one of the file's own entries.
 const PRESENT_OR_SWAPPED: u64 = 3 << 62;
+const MARKER_ENTRY: u64 = 1 << 58;
 
 /// The kernel's `pm_scan_arg`.
 #[repr(C)]
@@ -44,6 +48,8 @@ struct Request {
 pub enum Writes {
     /// They are not tracked, so every page counts as written.
     Assume,
+    /// The same, and pages that have only been read count too.
+    AssumeOfAll,
     /// Reports those since the last `Take`.
     Peek,
     /// The same, in anonymous memory, leaving out what huge pages map.
@@ -57,6 +63,19 @@ pub enum Writes {
 pub struct Pagemap(pub File);
 
 impl Pagemap {
+    /// Whether the kernel has `MADV_GUARD_INSTALL`, and tells its markers from pages, as Linux 6.15 does.
+    pub fn knows_markers(&self) -> bool {
+        static KNOWS: OnceLock<bool> = OnceLock::new();
+        *KNOWS.get_or_init(|| {
+            let mut request =
+                Request { size: size_of::<Request>() as u64, all_of: MARKER, ..Request::default() };
+            // SAFETY: the kernel writes only `request`.
+            let answer =
+                check(unsafe { libc::ioctl(self.0.as_raw_fd(), PAGEMAP_SCAN, &mut request) });
+            !answer.is_err_and(|it| matches!(it.raw_os_error(), Some(libc::EINVAL | libc::ENOTTY)))
+        })
+    }
+
     /// Reports each run of private pages in `range`, and whether it was written. Needs Linux 6.7.
     pub fn scan(
         &self,
@@ -69,7 +88,9 @@ impl Pagemap {
             Writes::Take | Writes::Peek => (TRACKED, ZERO_PAGE),
             Writes::PeekAtSmall => (0, ZERO_PAGE | HUGE),
             Writes::Assume => (0, ZERO_PAGE | FILE),
+            Writes::AssumeOfAll => (0, 0),
         };
+        let excluded = excluded | if self.knows_markers() { MARKER } else { 0 };
         let mut regions = [[0u64; 3]; 512];
         let mut start = range.start;
         while start < range.end {
@@ -120,7 +141,8 @@ impl Pagemap {
     pub fn has_page(&self, address: u64) -> io::Result<bool> {
         let mut entry = [0; 8];
         self.0.read_exact_at(&mut entry, address / PAGE_BYTES * 8)?;
-        Ok(u64::from_ne_bytes(entry) & PRESENT_OR_SWAPPED != 0)
+        let entry = u64::from_ne_bytes(entry);
+        Ok(entry & PRESENT_OR_SWAPPED != 0 && entry & MARKER_ENTRY == 0)
     }
 
     /// Fails once the process has begun to lose its memory. A scan would just find nothing.

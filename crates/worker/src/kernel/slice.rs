@@ -69,6 +69,46 @@ pub fn set_cores(kernel_id: i32, cores: &[usize]) {
     _ = sched_setaffinity(Pid::from_raw(kernel_id), &set);
 }
 
+/// Lets the thread run wherever this process's first thread may.
+pub fn unpin(kernel_id: i32) {
+    if let Ok(cores) = sched_getaffinity(Some(rustix::process::getpid())) {
+        _ = sched_setaffinity(Pid::from_raw(kernel_id), &cores);
+    }
+}
+
+/// Has the thread take no core from another when it wakes, and lose its own at once to any other that does.
+/// The kernel wakes others onto its core as if that were idle. See [`can_leave_idle_class`].
+pub fn give_way(kernel_id: i32) {
+    set_slice(kernel_id, Slice::Usual);
+    change_policy(kernel_id, libc::SCHED_OTHER, libc::SCHED_IDLE);
+}
+
+/// Schedules the thread like this process's first again, as far as the kernel allows.
+pub fn stop_giving_way(kernel_id: i32, slice: Slice) {
+    let first = rustix::process::getpid().as_raw_pid();
+    // SAFETY: takes no pointer.
+    let usual = unsafe { libc::sched_getscheduler(first) } & !libc::SCHED_RESET_ON_FORK;
+    change_policy(kernel_id, libc::SCHED_IDLE, usual);
+    set_slice(kernel_id, slice);
+}
+
+/// Any policy but `from` was the operator's choice, and stays.
+fn change_policy(kernel_id: i32, from: i32, to: i32) {
+    // SAFETY: zeros are a valid `sched_param`, which the second call only reads.
+    unsafe {
+        if libc::sched_getscheduler(kernel_id) == from {
+            libc::sched_setscheduler(kernel_id, to, &std::mem::zeroed());
+        }
+    }
+}
+
+/// The core on which one of the process's threads is running or waiting to. `None` if it is blocked or gone.
+pub fn runnable_on(pid: i32, kernel_id: i32) -> Option<usize> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/task/{kernel_id}/stat")).ok()?;
+    let mut fields = stat.rsplit_once(") ")?.1.split(' ');
+    fields.next().filter(|&state| state == "R").and(fields.nth(35)?.parse().ok())
+}
+
 /// The CPU time of one of this process's threads.
 pub fn thread_cpu_time(kernel_id: i32) -> std::time::Duration {
     // The kernel's encoding of "the scheduler's clock of that thread".

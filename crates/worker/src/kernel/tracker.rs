@@ -13,8 +13,21 @@ static OWN_PAGEMAP: LazyLock<Option<Pagemap>> = LazyLock::new(|| {
 
 /// The parts of the anonymous `range` that may hold anything but zeros.
 pub fn touched_parts(range: Range<u64>) -> Vec<Range<u64>> {
+    own_parts(range, Writes::Assume)
+}
+
+/// The parts of the anonymous `range` that may have been read or written.
+pub fn present_parts(range: Range<u64>) -> Vec<Range<u64>> {
+    own_parts(range, Writes::AssumeOfAll)
+}
+
+pub fn has_markers() -> bool {
+    OWN_PAGEMAP.as_ref().is_some_and(Pagemap::knows_markers)
+}
+
+fn own_parts(range: Range<u64>, writes: Writes) -> Vec<Range<u64>> {
     let mut parts = Vec::new();
-    let scan = |it: &Pagemap| it.scan(range.clone(), Writes::Assume, |run, _| parts.push(run)).ok();
+    let scan = |it: &Pagemap| it.scan(range.clone(), writes, |run, _| parts.push(run)).ok();
     OWN_PAGEMAP.as_ref().and_then(scan).map_or_else(|| vec![range], |()| parts)
 }
 

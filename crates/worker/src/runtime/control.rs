@@ -46,8 +46,9 @@ impl Control {
             let flushed = self.world.uplink.flush();
             let readable = self.sleep(flushed, is_reclaiming);
             self.courier.serve_timers();
-            let remote = self.world.program.files.inputs.remote_files();
-            for id in remote.into_iter().flat_map(|remote| remote.take_woken()) {
+            let inputs = &self.world.program.files.inputs;
+            let remote = inputs.remote_files().into_iter().flat_map(|remote| remote.take_woken());
+            for id in remote.chain(inputs.late_files().into_iter().flat_map(|it| it.take_woken())) {
                 if let Some(slot) = self.courier.find(id) {
                     self.courier.post(slot, Input::RangeHasCome);
                 }

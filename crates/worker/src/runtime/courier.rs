@@ -8,6 +8,7 @@ use super::World;
 use super::direct::{Link, Ready};
 use super::slot::{Input, Occupant, Seat, Slot};
 use crate::kernel::{lease_clock, trim_heap};
+use crate::thread::Thread;
 use parking_lot::MutexGuard;
 use std::mem;
 use std::os::fd::OwnedFd;
@@ -44,6 +45,17 @@ impl Courier {
         let (rounds, for_node, unflushed, ready_links) = Default::default();
         let fx = Effects { timer_slack: world.timers.slack, ..Effects::default() };
         Self { world, fx, rounds, for_node, unflushed, ready_links, has_news: false, woken: 0 }
+    }
+
+    fn is_wide(&self) -> bool {
+        self.world.program.is_wide()
+    }
+
+    /// Must come before a thread's calls are answered.
+    pub fn offer_room(&mut self) {
+        self.fx.free_bytes = Some(self.world.free_mail_bytes());
+        self.fx.spare_bytes = Some(self.world.spare_mail_bytes());
+        self.fx.buffered_bytes = self.world.buffered_bytes.load(Relaxed);
     }
 
     pub fn command(&mut self, id: ThreadId, command: Command) {
@@ -173,7 +185,7 @@ impl Courier {
         while let Some(slot) = self.rounds.pop() {
             if let Some(mut seat) = slot.seat.try_lock() {
                 self.serve(&slot, &mut seat);
-                if seat.wants_cpu() && !mem::replace(&mut seat.queued, true) {
+                if !self.is_wide() && seat.wants_cpu() && !mem::replace(&mut seat.queued, true) {
                     self.world.queue.push_woken(slot.clone(), &mut seat.turn);
                     self.woken += 1;
                 }
@@ -183,7 +195,10 @@ impl Courier {
     }
 
     /// Gives a seat up. Input that came while it was held goes on this courier's rounds.
-    pub fn leave(&mut self, slot: &Arc<Slot>, seat: MutexGuard<Seat>) {
+    pub fn leave(&mut self, slot: &Arc<Slot>, mut seat: MutexGuard<Seat>) {
+        if self.is_wide() {
+            self.woken += seat.call_for_runners(slot, self.world);
+        }
         if matches!(seat.occupant, Occupant::Nobody) {
             let mut slots = self.world.slots.write();
             let listed = slots.get(&slot.id).is_some_and(|listed| Arc::ptr_eq(listed, slot));
@@ -208,7 +223,10 @@ impl Courier {
 
     /// Drains the effects of whatever was just done to the thread in `seat`.
     pub fn dispatch(&mut self, slot: &Arc<Slot>, seat: &mut Seat) {
-        seat.blocked &= !mem::take(&mut self.fx.wake);
+        if mem::take(&mut self.fx.wake) {
+            seat.blocked = false;
+            seat.thread().filter(|it| it.is_parallel()).into_iter().for_each(Thread::wake_fibres);
+        }
         if !self.fx.notes.is_empty() {
             for (to, note) in mem::take(&mut self.fx.notes) {
                 let urgent = to != slot.id && matches!(note, Note::Cancel);
@@ -249,9 +267,9 @@ impl Courier {
     }
 
     fn set_timer(&mut self, id: ThreadId, seat: &mut Seat) {
-        let (blocked, now) = (seat.blocked, self.fx.now);
+        let (may_sleep, now) = (seat.blocked || self.is_wide() && seat.may_run(), self.fx.now);
         let wanted = seat.thread().and_then(|thread| {
-            let alarm = thread.alarm().filter(|_| blocked).map(|left| now + left);
+            let alarm = thread.alarm().filter(|_| may_sleep).map(|left| now + left);
             alarm.into_iter().chain(thread.io.timer()).min()
         });
         // One that is too early is left, since it costs less than moving it after every message.
@@ -263,14 +281,21 @@ impl Courier {
     }
 
     fn publish_load(&mut self, id: ThreadId, seat: &mut Seat) {
-        let (page, runnable) = (self.world.page, seat.wants_cpu());
+        let page = self.world.page;
+        let runnable = if self.is_wide() {
+            seat.publish_demand(self.world, self.fx.now)
+        } else {
+            seat.publish_wait_state(page, self.fx.now);
+            seat.wants_cpu().into()
+        };
         let is_parked = seat.blocked && seat.thread().is_some_and(|it| it.is_parked());
         if mem::replace(&mut seat.counted_parked, is_parked) != is_parked {
             self.world.queue.count_parked(is_parked);
         }
-        if mem::replace(&mut seat.counted_runnable, runnable) != runnable {
-            self.world.queue.count_runnable(runnable, self.fx.now);
-            if !runnable {
+        let counted = mem::replace(&mut seat.counted_runnable, runnable);
+        if counted != runnable {
+            self.world.queue.count_runnable(runnable as i64 - counted as i64, self.fx.now);
+            if runnable == 0 {
                 seat.turn.is_parked = seat.thread().is_some_and(|it| it.is_parked());
             }
             if seat.blocked

@@ -60,7 +60,7 @@ impl Seat {
                 };
                 thread.io.note(note, fx);
                 // The planner can move that work only by moving the parent.
-                world.page.thread_times.add(id, &mut self.stopwatch, ran);
+                world.page.note_run(id, &mut self.stopwatch, ran);
             }
         }
     }

@@ -7,6 +7,7 @@
 //!   └────── uplink ◀────── runners ◀──▶ run queue        the shared page: lease, rate, load
 //! ```
 
+mod bells;
 mod control;
 mod courier;
 mod cpu_clock;
@@ -25,6 +26,7 @@ mod slot;
 mod startup;
 mod timers;
 mod uplink;
+mod width;
 
 pub use startup::{die, main};
 

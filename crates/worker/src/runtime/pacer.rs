@@ -15,6 +15,10 @@ use std::time::Duration;
 
 /// How often a busy runner is interrupted.
 pub const TICK: Duration = Duration::from_millis(2);
+/// Each interrupt costs about 30 µs. So a runner whose threads only compute has them this seldom, if it may.
+const LONGEST_TICK: Duration = Duration::from_millis(16);
+/// A paced worker's runners together may run this far past a cut in its rate.
+const MOST_UNCHECKED: Duration = Duration::from_millis(32);
 /// A thread that is let run now is interrupted within a tick, and so before the lease ends.
 const LEASE_MARGIN: Duration = TICK.saturating_mul(2);
 
@@ -49,16 +53,40 @@ impl Pacer {
         Self { page, bucket: Mutex::new(bucket), held: AtomicUsize::new(0) }
     }
 
+    /// The longest tick, up to about `wanted`, that ends before any [`Hold`] could be due. It follows a [`Pacer::check`].
+    pub fn longest_tick(&self, wanted: Duration, awake: usize) -> Duration {
+        let of_lease = self.page.lease().saturating_sub(lease_clock()) / 2;
+        let mut longest = wanted.min(LONGEST_TICK).min(of_lease);
+        if self.page.is_paced() {
+            let running = awake.saturating_sub(self.held.load(SeqCst)).max(1);
+            longest =
+                self.bucket.lock().lasts(running, longest.min(MOST_UNCHECKED / running as u32));
+        }
+        // Few lengths, so that the timer is seldom set.
+        TICK * (1 << (longest.div_duration_f64(TICK) as u32).max(1).ilog2())
+    }
+
     /// `None`: the caller may run threads until its next interrupt, which must be armed already.
+    /// If that is over a [`TICK`] away, it must ask for [`Pacer::longest_tick`] too.
     /// Otherwise it must [`Pacer::wait`]. `awake` counts the runners that are not idle.
     pub fn check(&self, awake: usize) -> Option<Hold> {
         let changes = self.page.changes.load(SeqCst);
+        // Cores change hands too often under an arbiter to read the process's clock each time.
+        let is_arbitrated = self.page.grants.are_required.load(SeqCst) && !self.page.is_paced();
+        let mut is_untended = false;
+        if is_arbitrated {
+            let now = lease_clock();
+            is_untended = !self.page.grants.are_tended(now);
+            if !is_untended && now + LEASE_MARGIN < self.page.lease() {
+                return None;
+            }
+        }
         let mut bucket = self.bucket.lock();
         let now = lease_clock();
         bucket.update(now, cpu_time(), self.page.rate().min(HIGHEST_RATE));
         let time = if now + LEASE_MARGIN >= self.page.lease() {
             None
-        } else if !self.page.is_paced() {
+        } else if !self.page.is_paced() && !is_untended {
             // What the kernel gives beyond the rate was idle, and is not owed.
             bucket.tokens_s = bucket.tokens_s.max(0.0);
             return None;
@@ -66,6 +94,12 @@ impl Pacer {
             None
         } else {
             Some(bucket.wait(awake.saturating_sub(self.held.load(SeqCst)))?)
+        };
+        // Nothing wakes it when the arbiter is back.
+        let time = if is_untended {
+            Some(time.map_or(LONGEST_TICK, |it| it.min(LONGEST_TICK)))
+        } else {
+            time
         };
         self.held.fetch_add(1, SeqCst);
         Some(Hold { changes, time })
@@ -108,12 +142,25 @@ impl Bucket {
         *self = Self { rate, tokens_s, at: now, cpu_time };
     }
 
+    fn needed_s(&self, running: usize) -> f64 {
+        let beyond = running.max(1) as f64 - self.rate.ceil();
+        (beyond * depth_s(self.rate) / 2.0).max(-DEEPEST_DEBT_S / 4.0)
+    }
+
+    /// How long so many runners can go on before one must stand aside, up to `longest`.
+    fn lasts(&self, running: usize, longest: Duration) -> Duration {
+        let (spare_s, drain) = (self.tokens_s - self.needed_s(running), running as f64 - self.rate);
+        match spare_s >= drain * longest.as_secs_f64() {
+            true => longest,
+            false => Duration::try_from_secs_f64(spare_s / drain).unwrap_or_default().min(longest),
+        }
+    }
+
     /// How long one of `running` runners should stand aside, if at all. The one that the rate pays
     /// for in part stops at any debt, those before it only at a deep one, and any more need savings.
     fn wait(&self, running: usize) -> Option<Duration> {
         const LONGEST_S: f64 = 3600.0;
-        let beyond = running.max(1) as f64 - self.rate.ceil();
-        let needed_s = (beyond * depth_s(self.rate) / 2.0).max(-DEEPEST_DEBT_S / 4.0);
+        let needed_s = self.needed_s(running);
         // Beside others it stays away for longer: each return may land it on a busy core.
         let others = running.saturating_sub(1) as f64;
         let (saved_s, earning) = match others > 0.0 && others < self.rate {
@@ -164,6 +211,17 @@ mod tests {
             }
             assert!((used.div_duration_f64(10_000 * TICK) / rate - 1.0).abs() < 0.01);
         }
+    }
+
+    #[test]
+    fn a_long_tick_ends_before_any_runner_must_stand_aside() {
+        for (rate, running) in [(0.3, 1), (0.95, 1), (1.5, 1), (1.5, 2), (5.5, 6)] {
+            let mut bucket = Bucket { tokens_s: depth_s(rate) / 4.0, ..bucket(rate) };
+            let time = bucket.lasts(running, LONGEST_TICK).mul_f64(0.999);
+            bucket.update(time, running as u32 * time, rate);
+            assert!(time > TICK && bucket.wait(running).is_none(), "{time:?} at {rate}");
+        }
+        assert_eq!(bucket(0.5).lasts(1, LONGEST_TICK), Duration::ZERO);
     }
 
     #[test]

@@ -47,7 +47,7 @@ impl Porter {
         let chute = &world.page.chute;
         let is_wanted = |courier: &mut Courier| {
             !chute.is_empty()
-                || world.queue.is_called_for(PORTER)
+                || world.queue.is_called_for(PORTER, false)
                 || courier.poll_links(&world.poller.all)
         };
         chute.set_door(Door::Watched);

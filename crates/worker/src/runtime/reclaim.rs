@@ -22,6 +22,8 @@ struct Departed {
     id: ThreadId,
     backing: Backing,
     steps: Vec<PageSet>,
+    /// What its last step counts for.
+    last_bytes: u64,
 }
 
 impl Reclaimer {
@@ -31,21 +33,26 @@ impl Reclaimer {
         let spans = pages.whole_spans();
         let rest = pages.difference(&spans);
         let steps = rest.chunks(STEP_BYTES).chain(spans.chunks(STEP_BYTES)).skip(1).collect();
-        self.0.lock().push_back(Departed { id, backing, steps });
+        let last_bytes = pages.bytes().max(STEP_BYTES / 16);
+        self.0.lock().push_back(Departed { id, backing, steps, last_bytes });
     }
 
     /// Says whether there is more to do.
     pub fn step(&self, uplink: &Uplink) -> bool {
-        let mut queue = self.0.lock();
-        let Some(Departed { id, backing, steps }) = queue.front_mut() else { return false };
-        match steps.pop() {
-            // Whatever this fails to free is unmapped all the same.
-            Some(pages) => pages.runs().iter().for_each(|run| _ = backing.discard(run.clone())),
-            None => {
-                let dropped = FromWorker::Thread(*id, Event::Dropped);
-                queue.pop_front();
-                uplink.push(&dropped);
+        let (mut queue, mut freed_bytes) = (self.0.lock(), 0);
+        // Small threads share a step, or each would wake the node by itself.
+        while freed_bytes < STEP_BYTES
+            && let Some(Departed { id, backing, steps, last_bytes }) = queue.front_mut()
+        {
+            if let Some(pages) = steps.pop() {
+                // Whatever this fails to free is unmapped all the same.
+                pages.runs().iter().for_each(|run| _ = backing.discard(run.clone()));
+                break;
             }
+            freed_bytes += *last_bytes;
+            let dropped = FromWorker::Thread(*id, Event::Dropped);
+            queue.pop_front();
+            uplink.push(&dropped);
         }
         !queue.is_empty()
     }

@@ -7,18 +7,21 @@
 //!
 //! A *newcomer* has been moved here without all its pages, and has not run yet. None begins while a few threads
 //! wait for pages. Each would only stop and let the next begin, until they all queued for the disk together.
+//!
+//! While the node requires [grants](crate::grants), the worker calls no runner itself. It says how many it wants.
 
+use super::bells::Bells;
 use super::pacer::TICK;
 use super::poller::Poller;
 use super::porter::PORTER;
 use super::slot::Slot;
 use crate::cpu::INTERRUPT_SIGNAL;
-use crate::kernel::{futex_wait, futex_wake};
+use crate::grants::RunnerState;
 use crate::shared_page::SharedPage;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering::*};
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::*};
 use std::time::Duration;
 
 const SLICE: Duration = Duration::from_millis(8);
@@ -61,9 +64,10 @@ pub struct RunQueue {
     pid: i32,
     page: &'static SharedPage,
     poller: &'static Poller,
+    bells: Bells,
 }
 
-/// A thread is in at most one line, once.
+/// A thread of one core is in at most one line, once.
 #[derive(Default)]
 struct Lines {
     woken: VecDeque<Arc<Slot>>,
@@ -83,14 +87,19 @@ struct Lines {
     waits: u64,
     long_from: u64,
     idle_runners: Vec<usize>,
+    /// On a node with an arbiter: how many runners have threads, and how many cores it knows to be wanted.
+    busy: usize,
+    asked: usize,
 }
 
 #[derive(Default)]
 #[repr(align(64))]
 struct Handle {
     kernel_id: AtomicI32,
-    /// 1 while the runner is listed as idle.
-    idle: AtomicU32,
+    /// It is counted in `Lines::busy`.
+    is_busy: AtomicBool,
+    /// It must ring before it sleeps.
+    owes_ring: AtomicBool,
     /// Its thread is a long runner, which a woken one may displace.
     displaceable: AtomicBool,
 }
@@ -138,14 +147,6 @@ impl Lines {
         (LONGEST_ROUND / (self.ready.len() / runners + 1) as u32).clamp(SLICE, longest)
     }
 
-    /// The last to have become idle, of the first `preferred` runners if any of those has.
-    fn take_idle_runner(&mut self, preferred: usize) -> Option<usize> {
-        match self.idle_runners.iter().rposition(|&runner| runner < preferred) {
-            Some(at) => Some(self.idle_runners.remove(at)),
-            None => self.idle_runners.pop(),
-        }
-    }
-
     fn shorten_slices(&mut self) {
         self.long_from = self.slices + CALM_SLICES + self.ready.len() as u64;
     }
@@ -182,22 +183,46 @@ fn paced_slice(slice: Duration, rate_cpus: f64) -> Duration {
 }
 
 impl RunQueue {
-    pub fn new(runners: usize, page: &'static SharedPage, poller: &'static Poller) -> Self {
+    pub fn new(
+        runners: usize,
+        page: &'static SharedPage,
+        poller: &'static Poller,
+        bells: Bells,
+    ) -> Self {
         let runners = (0..runners).map(|_| Handle::default()).collect();
-        Self { lines: Mutex::default(), runners, pid: std::process::id() as i32, page, poller }
+        Self {
+            lines: Mutex::default(),
+            runners,
+            pid: std::process::id() as i32,
+            page,
+            poller,
+            bells,
+        }
+    }
+
+    fn state(&self, runner: usize) -> &RunnerState {
+        &self.page.grants.runners[runner]
     }
 
     /// Called on each runner, before any thread arrives.
     pub fn enrol(&self, runner: usize) {
-        self.runners[runner].kernel_id.store(rustix::thread::gettid().as_raw_pid(), SeqCst);
+        let id = rustix::thread::gettid().as_raw_pid();
+        self.runners[runner].kernel_id.store(id, SeqCst);
+        self.state(runner).kernel_id.store(id, SeqCst);
     }
 
     pub fn push_woken(&self, slot: Arc<Slot>, turn: &mut Turn) {
         self.lines.lock().push_woken(slot, turn);
     }
 
+    /// Asks for one more runner for a thread of several cores.
+    pub fn push_again(&self, slot: Arc<Slot>) {
+        self.lines.lock().ready.push_back(slot);
+    }
+
     /// Puts back a thread that could have gone on. It keeps its place if it has slice left.
-    pub fn push_displaced(&self, slot: Arc<Slot>, turn: &mut Turn, yielded: bool) {
+    /// Says whether no other thread is due a turn soon.
+    pub fn push_displaced(&self, slot: Arc<Slot>, turn: &mut Turn, yielded: bool) -> bool {
         let mut lines = self.lines.lock();
         if yielded {
             lines.shorten_slices();
@@ -206,6 +231,9 @@ impl RunQueue {
         let slice = paced_slice(slice, self.page.rate());
         let turns = if slice > SLICE { lines.ready.len() / self.runners.len() } else { 0 };
         self.page.calm_round_ms.store(turns as u64 * slice.as_millis() as u64, Relaxed);
+        let is_calm = lines.woken.is_empty()
+            && lines.cut_short.is_empty()
+            && (lines.ready.is_empty() || slice >= LONG_SLICE / 4);
         if turn.used >= if turn.wakings > 0 { SLICE } else { slice } || yielded {
             lines.send_to_back(slot, turn)
         } else if turn.wakings > 0 && turn.used < TICK {
@@ -216,6 +244,7 @@ impl RunQueue {
         } else {
             lines.ready.push_front(slot)
         }
+        is_calm
     }
 
     /// The next thread, or else the runner is listed as idle and should [`RunQueue::rest`].
@@ -223,8 +252,9 @@ impl RunQueue {
         let (mut lines, handle) = (self.lines.lock(), &self.runners[runner]);
         handle.displaceable.store(lines.woken.is_empty() && lines.len() > 0, Relaxed);
         let next = lines.pop();
-        if next.is_none() {
-            self.list_as_idle(&mut lines, runner);
+        match next {
+            Some(_) => self.count_busy(&mut lines, runner, true),
+            None => self.list_as_idle(&mut lines, runner),
         }
         next
     }
@@ -241,7 +271,76 @@ impl RunQueue {
 
     fn list_as_idle(&self, lines: &mut Lines, runner: usize) {
         lines.idle_runners.push(runner);
-        self.runners[runner].idle.store(1, SeqCst);
+        self.count_busy(lines, runner, false);
+        self.runners[runner].owes_ring.store(self.state(runner).begin_rest(), Relaxed);
+    }
+
+    pub fn are_grants_required(&self) -> bool {
+        self.bells.are_grants_required()
+    }
+
+    pub fn is_granted(&self, runner: usize) -> bool {
+        self.state(runner).is_granted()
+    }
+
+    /// If not, the runner must put its thread back at once.
+    pub fn may_run(&self, runner: usize) -> bool {
+        !self.are_grants_required() || self.is_granted(runner)
+    }
+
+    /// If it has no core, it says so. The runner is then listed as idle, and should [`RunQueue::rest`].
+    pub fn stand_aside_unless_granted(&self, runner: usize) -> bool {
+        if !self.state(runner).begin_rest_unless_granted() {
+            return false;
+        }
+        let (mut lines, handle) = (self.lines.lock(), &self.runners[runner]);
+        lines.idle_runners.push(runner);
+        handle.displaceable.store(false, Relaxed);
+        self.count_busy(&mut lines, runner, false);
+        handle.owes_ring.store(self.has_more_to_ask(&mut lines), Relaxed);
+        true
+    }
+
+    pub fn ring_if_owed(&self, runner: usize) {
+        if self.runners[runner].owes_ring.swap(false, Relaxed) {
+            self.bells.ring();
+        }
+    }
+
+    fn count_busy(&self, lines: &mut Lines, runner: usize, is_busy: bool) {
+        if self.bells.has_arbiter() {
+            let was_busy = self.runners[runner].is_busy.swap(is_busy, Relaxed);
+            lines.busy = lines.busy + usize::from(is_busy) - usize::from(was_busy);
+            self.publish_wanted(lines);
+        }
+    }
+
+    fn publish_wanted(&self, lines: &mut Lines) -> usize {
+        let wanted = (lines.len() + lines.busy).min(self.runners.len());
+        lines.asked = lines.asked.min(wanted);
+        self.page.grants.wanted.store(wanted as u32, SeqCst);
+        wanted
+    }
+
+    /// If so, the caller must ring.
+    fn has_more_to_ask(&self, lines: &mut Lines) -> bool {
+        let wanted = self.publish_wanted(lines);
+        self.are_grants_required() && std::mem::replace(&mut lines.asked, wanted) < wanted
+    }
+
+    /// Says whether it falls to the arbiter to find runners for `count` more threads.
+    fn ask_for_cores(&self, count: usize) -> bool {
+        let mut lines = self.lines.lock();
+        let (must_ring, woken) = (self.has_more_to_ask(&mut lines), lines.woken.len());
+        drop(lines);
+        let are_required = self.are_grants_required();
+        if are_required {
+            (0..woken.min(count)).for_each(|_| self.displace_long_runner());
+        }
+        if must_ring {
+            self.bells.ring();
+        }
+        are_required
     }
 
     pub fn awake_runners(&self) -> usize {
@@ -249,44 +348,53 @@ impl RunQueue {
     }
 
     /// Sleeps until the runner is called for, and says so, or until a signal.
-    pub fn rest(&self, runner: usize) -> bool {
-        let idle = &self.runners[runner].idle;
-        futex_wait(idle, 1, None);
-        idle.load(SeqCst) == 0
+    pub fn rest(&self, runner: usize, needs_grant: bool) -> bool {
+        if !self.is_called_for(runner, needs_grant) {
+            self.state(runner).sleep();
+        }
+        self.is_called_for(runner, needs_grant)
     }
 
-    pub fn is_called_for(&self, runner: usize) -> bool {
-        self.runners[runner].idle.load(SeqCst) == 0
+    /// A runner is also called for if it no longer needs a grant, or now does.
+    pub fn is_called_for(&self, runner: usize, needs_grant: bool) -> bool {
+        !self.state(runner).is_resting() || needs_grant != self.are_grants_required()
     }
 
-    /// An idle runner has found work for itself.
+    /// An idle runner has woken, which need not have been at this worker's call.
     pub fn stop_resting(&self, runner: usize) {
         let mut lines = self.lines.lock();
         lines.idle_runners.retain(|&idle| idle != runner);
-        self.runners[runner].idle.store(0, Relaxed);
+        self.state(runner).call();
     }
 
     /// Calls idle runners for up to `count` waiting threads. Failing that, displaces long runners.
     pub fn find_runners(&self, count: usize) {
+        if count > 0 && self.bells.has_arbiter() && self.ask_for_cores(count) {
+            return;
+        }
         for nth in 0..count.min(self.runners.len()) {
             let mut lines = self.lines.lock();
             if nth >= lines.len() {
                 return;
             }
-            let preferred = self.page.preferred_runners.load(Relaxed) as usize;
-            let (idle, any_woken) = (lines.take_idle_runner(preferred), !lines.woken.is_empty());
-            idle.inspect(|&runner| self.runners[runner].idle.store(0, SeqCst));
+            let (idle, any_woken) = (lines.idle_runners.pop(), !lines.woken.is_empty());
+            idle.inspect(|&runner| self.state(runner).call());
             drop(lines);
             if idle == Some(PORTER) {
                 self.poller.knock(&self.page.chute);
             } else if let Some(runner) = idle {
-                futex_wake(&self.runners[runner].idle);
-            } else if any_woken
-                && let Some(runner) =
-                    self.runners.iter().position(|handle| handle.displaceable.swap(false, Relaxed))
-            {
-                self.interrupt(runner);
+                self.state(runner).wake();
+            } else if any_woken {
+                self.displace_long_runner();
             }
+        }
+    }
+
+    fn displace_long_runner(&self) {
+        let take =
+            |it: &Handle| it.displaceable.load(Relaxed) && it.displaceable.swap(false, Relaxed);
+        if let Some(runner) = self.runners.iter().position(take) {
+            self.interrupt(runner);
         }
     }
 
@@ -302,10 +410,10 @@ impl RunQueue {
         self.find_runners(freed);
     }
 
-    /// Adds a thread to those that want a CPU, or takes one away.
-    pub fn count_runnable(&self, more: bool, now: Duration) {
+    /// Changes the count of CPUs that threads want.
+    pub fn count_runnable(&self, change: i64, now: Duration) {
         let _one_at_a_time = self.lines.lock();
-        self.page.add_runnable(if more { 1 } else { -1 }, now);
+        self.page.add_runnable(change, now);
     }
 }
 

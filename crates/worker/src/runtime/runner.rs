@@ -3,15 +3,20 @@
 //! Invariant: while a runner is `cleared`, its timer is running, and it has looked at the lease
 //! since the last interrupt. A process that was stopped therefore finds an interrupt waiting when
 //! it is continued, before any thread's next instruction. An idle runner stops its timer.
+//!
+//! The timer's period is a [`TICK`]. It grows while the runner's threads only compute, and falls back at any call.
+
+mod parallel;
 
 use super::World;
+use super::bells::let_others_finish;
 use super::courier::Courier;
 use super::cpu_clock::CpuClock;
-use super::pacer::TICK;
+use super::pacer::{Hold, TICK};
 use super::porter::{PORTER, Porter};
 use super::slot::{Seat, Slot};
 use crate::chute::Door;
-use crate::cpu::{INTERRUPT_SIGNAL, Marking, Station};
+use crate::cpu::{INTERRUPT_SIGNAL, Station, Vcpu};
 use crate::kernel::{check, lease_clock, own_cpu_time, timespec};
 use crate::probe::can_mask_cpuid;
 use crate::thread::Standing;
@@ -24,6 +29,8 @@ use tidewater_model::CpuNeed;
 const HANDOFF: Duration = Duration::from_micros(15);
 /// A wrong guess leaves the woken thread waiting for a tick, so each costs this many right ones.
 const HANDOFFS_TO_TRUST: u8 = 32;
+/// A tick is at most this part of the time for which threads have only computed.
+const CALM_TICKS: u32 = 8;
 /// A runner writes to the node itself, which saves a wake-up, this often on average and in
 /// bursts this long. Busier traffic is left to the control thread, which gathers it into fewer writes.
 const DIRECT_WRITE_GAP: Duration = Duration::from_micros(20);
@@ -39,6 +46,9 @@ pub struct Runner {
     station: &'static Station,
     courier: Courier,
     timer: libc::timer_t,
+    /// The timer's period while it is `cleared`, and for how long its threads have only computed.
+    tick: Duration,
+    calm_time: Duration,
     cleared: bool,
     was_rest_long: bool,
     /// When its writes so far will have been paid for.
@@ -46,7 +56,11 @@ pub struct Runner {
     links_polled_at: Duration,
     cpu_clock: CpuClock,
     links_flushed_at: Duration,
+    /// The first runner has one, unless it needs a grant. The control thread then hears the mail.
     porter: Option<Porter>,
+    needs_grant: bool,
+    /// Set if the job's threads have several cores.
+    vcpu: Option<&'static Vcpu>,
 }
 
 /// Why a thread leaves its runner.
@@ -61,8 +75,7 @@ impl Runner {
     /// Makes the calling kernel thread a runner. The sandbox would not allow it later.
     pub fn new(world: &'static World, index: usize) -> io::Result<Self> {
         let must_mask = matches!(world.program.job.cpu, CpuNeed::Level(_));
-        let station =
-            Station::occupy(must_mask || can_mask_cpuid(), Marking::of(&world.program.job))?;
+        let station = Station::occupy(must_mask || can_mask_cpuid(), &world.program.job)?;
         world.queue.enrol(index);
         let mut timer = ptr::null_mut();
         // SAFETY: zeros are a valid `sigevent`, and the call writes only `timer`.
@@ -80,6 +93,8 @@ impl Runner {
             station,
             courier,
             timer,
+            tick: TICK,
+            calm_time: Duration::ZERO,
             cleared: false,
             was_rest_long: false,
             writes_paid_at,
@@ -87,43 +102,95 @@ impl Runner {
             cpu_clock: CpuClock::default(),
             links_flushed_at: Duration::ZERO,
             porter,
+            needs_grant: false,
+            vcpu: world.program.is_wide().then(Vcpu::new),
         })
     }
 
     pub fn run(mut self) -> ! {
         loop {
+            self.follow_arbiter();
+            if self.needs_grant && self.world.queue.stand_aside_unless_granted(self.index) {
+                self.rest();
+                continue;
+            }
             if !self.cleared && !self.world.queue.has_work_for(self.index) {
                 self.rest();
                 continue;
             }
             if self.station.take_interrupt() || !self.cleared {
                 self.await_clearance();
+                // That interrupt may have been the arbiter's.
+                if !self.world.queue.may_run(self.index) {
+                    continue;
+                }
             }
             match self.world.queue.pop(self.index) {
+                Some(slot) if let Some(vcpu) = self.vcpu => self.host_fibres(&slot, vcpu),
                 Some(slot) => self.host(&slot),
                 None => self.rest(),
             }
         }
     }
 
+    fn follow_arbiter(&mut self) {
+        let needs_grant = self.world.queue.are_grants_required();
+        if mem::replace(&mut self.needs_grant, needs_grant) != needs_grant && self.index == PORTER {
+            self.porter = (!needs_grant).then(Porter::default);
+            self.shut_the_door();
+            self.world.queue.find_runners(mem::take(&mut self.courier.woken));
+        }
+    }
+
+    /// Leaves the mail to the control thread.
+    fn shut_the_door(&mut self) {
+        self.world.page.chute.set_door(Door::Shut);
+        self.world.see_that_links_are_watched();
+        self.fetch_mail();
+    }
+
     fn await_clearance(&mut self) {
         self.send_mail_and_news();
         loop {
             if !mem::replace(&mut self.cleared, true) {
+                self.tick = TICK;
                 self.set_timer(TICK);
             }
-            let Some(hold) = self.world.pacer.check(self.world.queue.awake_runners()) else {
-                return;
-            };
-            self.stand_down();
-            if self.porter.is_some() {
-                self.world.page.chute.set_door(Door::Shut);
-                self.world.see_that_links_are_watched();
-                self.fetch_mail();
+            let awake = self.world.queue.awake_runners();
+            if let Some(hold) = self.world.pacer.check(awake) {
+                self.stand_aside(hold);
+                continue;
             }
-            self.world.queue.find_runners(mem::take(&mut self.courier.woken));
-            self.world.pacer.wait(hold);
+            let tick = match self.calm_time / CALM_TICKS {
+                wanted if wanted > TICK => self.world.pacer.longest_tick(wanted, awake),
+                _ => TICK,
+            };
+            if tick == self.tick {
+                return;
+            }
+            // The lease must be looked at after the timer has been set.
+            self.set_tick(tick);
         }
+    }
+
+    fn set_tick(&mut self, tick: Duration) {
+        if mem::replace(&mut self.tick, tick) != tick && self.cleared {
+            self.set_timer(tick);
+        }
+    }
+
+    fn end_calm(&mut self) {
+        self.calm_time = Duration::ZERO;
+        self.set_tick(TICK);
+    }
+
+    fn stand_aside(&mut self, hold: Hold) {
+        self.stand_down();
+        if self.porter.is_some() {
+            self.shut_the_door();
+        }
+        self.world.queue.find_runners(mem::take(&mut self.courier.woken));
+        self.world.pacer.wait(hold);
     }
 
     fn rest(&mut self) {
@@ -132,6 +199,7 @@ impl Runner {
         if self.was_rest_long {
             self.stand_down();
         }
+        self.world.queue.ring_if_owed(self.index);
         let began = lease_clock();
         if let Some(porter) = &mut self.porter {
             porter.rest(self.world, &mut self.courier);
@@ -139,8 +207,12 @@ impl Runner {
             self.fetch_mail();
             self.stand_down_if_interrupted();
         } else {
-            while !self.world.queue.rest(self.index) {
+            while !self.world.queue.rest(self.index, self.needs_grant) {
                 self.stand_down_if_interrupted();
+            }
+            self.world.queue.stop_resting(self.index);
+            if self.world.queue.is_granted(self.index) {
+                let_others_finish();
             }
         }
         self.was_rest_long = lease_clock() - began > TICK;
@@ -179,8 +251,11 @@ impl Runner {
     }
 
     fn set_timer(&self, period: Duration) {
-        let setting =
-            libc::itimerspec { it_interval: timespec(period), it_value: timespec(period) };
+        self.start_timer(period, period);
+    }
+
+    fn start_timer(&self, first: Duration, period: Duration) {
+        let setting = libc::itimerspec { it_interval: timespec(period), it_value: timespec(first) };
         // SAFETY: the timer is this runner's, and the call only reads `setting`.
         let set = check(unsafe { libc::timer_settime(self.timer, 0, &setting, ptr::null_mut()) });
         set.expect("without its timer a runner could outrun its lease");
@@ -199,13 +274,15 @@ impl Runner {
             self.courier.empty_chute();
         }
         seat.queued = leaving != Leaving::Stopped;
-        if seat.queued {
-            self.world.queue.push_displaced(
-                slot.clone(),
-                &mut seat.turn,
-                leaving == Leaving::Yielded,
-            );
-            self.courier.woken += 1;
+        let yielded = leaving == Leaving::Yielded;
+        let is_calm = seat.queued
+            && self.world.queue.push_displaced(slot.clone(), &mut seat.turn, yielded)
+            && seat.thread().is_some_and(|it| !it.takes_turns());
+        self.courier.woken += usize::from(seat.queued);
+        if is_calm {
+            self.calm_time += self.tick;
+        } else {
+            self.end_calm();
         }
         self.courier.leave(slot, seat);
         self.courier.make_rounds();
@@ -231,10 +308,11 @@ impl Runner {
             let (true, Some(thread)) = (seat.wants_cpu(), seat.thread()) else {
                 break Leaving::Stopped;
             };
-            self.courier.fx.free_bytes = Some(self.world.free_mail_bytes());
-            self.courier.fx.spare_bytes = Some(self.world.spare_mail_bytes());
-            self.courier.fx.buffered_bytes = self.world.buffered_bytes.load(Relaxed);
+            self.courier.offer_room();
             let standing = thread.advance(&mut self.courier.fx);
+            if has_run && standing == Standing::Ready && self.station.is_interrupted() {
+                thread.note_tick(self.tick);
+            }
             seat.blocked = standing == Standing::Blocked;
             self.courier.dispatch(slot, seat);
             match standing {
@@ -250,7 +328,7 @@ impl Runner {
             self.courier.make_rounds();
             self.send_unless_gathering();
             if self.courier.woken > woken_before {
-                if seat.handoffs < HANDOFFS_TO_TRUST || woke_at.is_some() {
+                if seat.handoffs < HANDOFFS_TO_TRUST || woke_at.is_some() || self.tick > TICK {
                     self.world.queue.find_runners(mem::take(&mut self.courier.woken));
                 }
                 woke_at = Some(if seat.handoffs < HANDOFFS_TO_TRUST { lease_clock() } else { now });
@@ -271,12 +349,16 @@ impl Runner {
             };
             thread.add_cpu_time(self.cpu_clock.part_of(time));
             // Any more than a tick was time for which the kernel had taken the core away.
-            thread.io.add_cpu_time(time.min(TICK));
+            let time = time.min(self.tick);
+            thread.io.add_cpu_time(time);
             if !(thread.is_alive() && self.courier.fx.is_empty()) {
                 self.courier.dispatch(slot, seat);
             }
-            seat.turn.used += time.min(TICK);
-            self.world.page.thread_times.add(slot.id, &mut seat.stopwatch, time.min(TICK));
+            seat.turn.used += time;
+            self.world.page.note_run(slot.id, &mut seat.stopwatch, time);
+            if !self.station.is_interrupted() {
+                self.end_calm();
+            }
         };
         if let Some((used, cpu_time)) = began {
             seat.turn.used = seat.turn.used.min(used + (own_cpu_time() - cpu_time));

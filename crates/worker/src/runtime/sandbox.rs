@@ -45,7 +45,9 @@ const ALWAYS_ALLOWED: [i64; 22] = [
     libc::SYS_exit_group,
 ];
 
-const ADVICE: [i32; 7] = [
+const ADVICE: [i32; 9] = [
+    crate::kernel::MADV_GUARD_INSTALL,
+    crate::kernel::MADV_GUARD_REMOVE,
     libc::MADV_DONTNEED,
     libc::MADV_FREE,
     libc::MADV_HUGEPAGE,

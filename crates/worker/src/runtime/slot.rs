@@ -4,10 +4,13 @@
 //! long as the thread runs. Everyone else leaves an [`Input`] in the inbox and moves on, and whoever
 //! leaves the seat empties the inbox first. So inputs take effect in order, always at a point where
 //! the thread can be captured, and the control thread never waits for a busy one.
+//!
+//! A thread of several cores runs with its seat free, so its fibres are recalled before anything takes them for stopped.
 
 use super::World;
 use super::export::Export;
 use super::run_queue::Turn;
+use super::width::{Hints, Width};
 use crate::record::Reader;
 use crate::shared_page::SharedPage;
 use crate::space::Backing;
@@ -17,6 +20,7 @@ use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::*};
 use std::{io, mem, time::Duration};
+use tidewater_model::thread_time::State;
 use tidewater_model::{FIXED_EXTENT, PageSet, ThreadId};
 use tidewater_protocol::thread_io::{Effects, Luggage, Note, ThreadIo, Waiting};
 use tidewater_protocol::wire::worker::{Command, Event, Packet, Purpose, Stop};
@@ -30,14 +34,15 @@ pub struct Slot {
     pub seat: Mutex<Seat>,
     /// The runner that holds the seat, or [`Slot::NO_RUNNER`].
     pub runner: AtomicUsize,
+    pub hints: Hints,
 }
 
 impl Slot {
     pub const NO_RUNNER: usize = usize::MAX;
 
     pub fn new(id: ThreadId) -> Self {
-        let (inbox, has_input, seat) = Default::default();
-        Self { id, inbox, has_input, seat, runner: Self::NO_RUNNER.into() }
+        let (inbox, has_input, seat, hints) = Default::default();
+        Self { id, inbox, has_input, seat, runner: Self::NO_RUNNER.into(), hints }
     }
 
     /// The caller must then try for the seat. Either that succeeds, or its holder sees the input.
@@ -99,7 +104,8 @@ pub struct Seat {
     pub handoffs: u8,
     pub timer: Option<Duration>,
     /// What it has contributed to the shared page.
-    pub counted_runnable: bool,
+    pub counted_runnable: u64,
+    counted_wait: Option<State>,
     pub counted_mail_bytes: u64,
     pub counted_received_bytes: u64,
     counted_mappings: u64,
@@ -113,6 +119,7 @@ pub struct Seat {
     /// The most that it has had since the heap was last trimmed for it.
     pub most_mail_bytes: u64,
     pub stopwatch: Stopwatch,
+    pub width: Width,
 }
 
 #[derive(Default)]
@@ -126,8 +133,12 @@ pub enum Occupant {
 
 impl Seat {
     pub fn wants_cpu(&self) -> bool {
+        self.may_run() && !self.blocked
+    }
+
+    pub fn may_run(&self) -> bool {
         let alive = matches!(&self.occupant, Occupant::Thread(thread) if thread.is_alive());
-        alive && !self.blocked && self.frozen.is_none() && !self.is_paused
+        alive && self.frozen.is_none() && !self.is_paused
     }
 
     /// How many mappings the other threads leave. The counts are rough, so a thread that is alone may try.
@@ -147,6 +158,31 @@ impl Seat {
         if now != before {
             page.mappings.fetch_add(now.wrapping_sub(before), Relaxed);
             page.mapped_threads.fetch_add(now.min(1).wrapping_sub(before.min(1)), Relaxed);
+        }
+    }
+
+    pub fn wait_state(&self) -> Option<State> {
+        match &self.occupant {
+            // The node times a thread that is moving or has exited.
+            Occupant::Thread(it) if it.is_alive() && self.frozen != Some(Purpose::Move) => {
+                if self.is_paused {
+                    Some(State::Suspended)
+                } else if self.frozen.is_some() {
+                    Some(State::Checkpoint)
+                } else {
+                    self.blocked.then(|| it.wait_state())
+                }
+            }
+            Occupant::Thread(it) if !it.is_alive() && !it.io.has_exited() => Some(State::Exit),
+            _ => None,
+        }
+    }
+
+    pub fn publish_wait_state(&mut self, page: &SharedPage, now: Duration) {
+        let wait = self.wait_state();
+        let before = mem::replace(&mut self.counted_wait, wait);
+        if before != wait {
+            page.wait_times.change(before.zip(Some(1)), wait.zip(Some(1)), now);
         }
     }
 
@@ -230,6 +266,7 @@ impl Seat {
             Some(thread),
         ) = (&command, self.thread())
         {
+            thread.recall_fibres();
             thread.io.stop_inlining(fx);
         }
         if matches!(command, Command::Prepare { .. } | Command::Birth { .. } | Command::Extents(_))
@@ -260,6 +297,9 @@ impl Seat {
                 let mut backing = self.vacate(world);
                 backing.keep_only(&[]);
                 let mut io = ThreadIo::new(id, program.job.spec.ranks, parent, epoch, replay, fx);
+                if program.job.spec.is_wide() {
+                    io.forgo_replay();
+                }
                 if let Some(job) = progress {
                     io.command(Command::Progress(job), fx);
                 }

@@ -3,6 +3,7 @@
 //! Its standard input is the socket to the node, and its standard output a second socket, over
 //! which the shared page and the cache of files come in and the handles on its memory go out.
 
+use super::bells::Bells;
 use super::control::{Control, node_is_gone};
 use super::direct::Links;
 use super::{World, pacer::Pacer, run_queue::RunQueue, runner::Runner, sandbox, uplink::Uplink};
@@ -11,6 +12,7 @@ use crate::file_cache::FileCache;
 use crate::frame::{self, Greeting};
 use crate::job_files::{self, JobFiles};
 use crate::kernel::{descriptors, huge_pages, lease_clock, tracker::Tracker};
+use crate::late_files::LateFiles;
 use crate::remote_inputs::RemoteFiles;
 use crate::shared_page::SharedPage;
 use crate::thread::Program;
@@ -51,12 +53,13 @@ fn start() -> Result<Infallible> {
     let doorbell = sent.next().ok_or("it was sent no doorbell")?;
     let poller = &*Box::leak(Box::new(Poller::new(doorbell)?));
     let greeting: Greeting = frame::read(&socket)?;
+    let mut bells = Vec::new();
+    while bells.len() < greeting.bells {
+        bells.extend(descriptors::receive(&hatch)?);
+    }
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     if std::os::unix::process::parent_id() != greeting.node_pid {
         node_is_gone();
-    }
-    if let Some(path) = &greeting.cgroup {
-        std::fs::write(path, "0").map_err(|error| format!("{}: {error}", path.display()))?;
     }
     tune_process()?;
     if greeting.short_slices {
@@ -64,16 +67,23 @@ fn start() -> Result<Infallible> {
         set_slice(0, Slice::Short);
     }
     let tracker = Tracker::new().filter(|_| greeting.dirty_tracking);
-    send_handles(hatch, tracker.as_ref())?;
+    send_handles(&hatch, tracker.as_ref())?;
     cpu::install_gate_and_handlers(job_files::on_absent_page)?;
     let cache = sent.next().ok_or("it was sent no cache")?;
-    let cache = FileCache::new(cache.into(), &greeting.job.spec, page, greeting.has_userfault)?;
+    let cache = FileCache::new(
+        cache.into(),
+        (&greeting.job.spec, &greeting.program.checksums),
+        page,
+        greeting.has_userfault,
+    )?;
     let mail_page = match greeting.is_first {
         true => page,
         false => Box::leak(Box::new(SharedPage::map(
             sent.next().ok_or("it was sent no page for mail")?,
         )?)),
     };
+    let late = greeting.has_late_files.then(|| sent.next()).flatten();
+    let late = late.map(|node| &*Box::leak(Box::new(LateFiles::new(node.into()))));
     let remote = sent.next().zip(sent.next()).map(|(slots, node)| {
         &*Box::leak(Box::new(RemoteFiles::new(greeting.remote_inputs, slots.into(), node.into())))
     });
@@ -81,11 +91,16 @@ fn start() -> Result<Infallible> {
         &greeting.program,
         &greeting.job,
         &greeting.inputs,
-        remote,
+        (remote, late),
         cache,
         greeting.spares_counter,
     )?;
-    page.spares_counter.store(!files.may_read_counter, Relaxed);
+    if files.inputs.image.is_none() && !files.may_read_counter {
+        // An empty message says so. No tenant can forge one, since the hatch is closed before any runs.
+        descriptors::send(&hatch, &[])?;
+    }
+    drop(hatch);
+    cpu::cpuid::remember(greeting.cpuid);
     let world = &*Box::leak(Box::new(World {
         program: Program { job: greeting.job, files, page, templates: Default::default() },
         tracker,
@@ -99,7 +114,7 @@ fn start() -> Result<Infallible> {
         gone: Default::default(),
         buffered_bytes: Default::default(),
         recoveries: Default::default(),
-        queue: RunQueue::new(greeting.runners, page, poller),
+        queue: RunQueue::new(greeting.runners, page, poller, Bells::new(&page.grants, bells)),
         pacer: Pacer::new(page),
         reclaimer: Default::default(),
         poller,
@@ -108,12 +123,13 @@ fn start() -> Result<Infallible> {
         links: Links::new(link_hatch, poller)?,
     }));
     sandbox::close_file_system()?;
-    start_runners(world, greeting.runners)
+    start_runners(world, greeting.runners, greeting.starts_low)
         .and_then(|()| start_acknowledger(&world.program.files))
         .and_then(|()| start_range_receiver(world))
+        .and_then(|()| start_late_receiver(world))
         .inspect_err(|_| page.lacks_runners.store(true, Relaxed))?;
     // Or it could hoard the sockets of links that have been closed.
-    let descriptors = Some(4 * MOST_LINKS as u64);
+    let descriptors = Some((4 * MOST_LINKS + greeting.bells) as u64);
     setrlimit(Resource::Nofile, Rlimit { current: descriptors, maximum: descriptors })?;
     sandbox::close_system_calls(&world.program.files.cache().memory, remote.map(|it| &it.slots))?;
     Control::new(world).run()
@@ -155,6 +171,8 @@ fn tune_process() -> Result<()> {
     unsafe {
         // Ctrl-C is for the node, which ends its workers itself.
         libc::signal(libc::SIGINT, libc::SIG_IGN);
+        // The node's log may have reached `ulimit -f`.
+        libc::signal(libc::SIGXFSZ, libc::SIG_IGN);
         // Or each burst of mail would grow the heap and trim it again.
         libc::mallopt(libc::M_TRIM_THRESHOLD, 4 << 20);
         libc::mallopt(libc::M_MMAP_THRESHOLD, 4 << 20);
@@ -166,7 +184,7 @@ fn tune_process() -> Result<()> {
 }
 
 /// Lets the node at this process's memory, with no need for the right to trace it.
-fn send_handles(hatch: OwnedFd, tracker: Option<&Tracker>) -> Result<()> {
+fn send_handles(hatch: &OwnedFd, tracker: Option<&Tracker>) -> Result<()> {
     let pagemap = File::open("/proc/self/pagemap")?;
     let mem = File::options().read(true).write(true).open("/proc/self/mem")?;
     let mut handles = vec![pagemap.as_fd(), mem.as_fd()];
@@ -194,6 +212,18 @@ fn start_range_receiver(world: &'static World) -> Result<()> {
     })
 }
 
+/// The same holds for late files.
+fn start_late_receiver(world: &'static World) -> Result<()> {
+    let inputs = &world.program.files.inputs;
+    let Some(late) = inputs.late_files() else { return Ok(()) };
+    keep_repeating("late files", || {
+        let map = |file: &_, copy, checksums| inputs.mapped.map_late(file, copy, checksums);
+        if late.receive(map).unwrap_or_else(|_| node_is_gone()) {
+            world.uplink.ring_control();
+        }
+    })
+}
+
 fn keep_repeating(name: &str, step: impl Fn() + Send + 'static) -> Result<()> {
     let (ready, is_ready) = mpsc::channel::<Infallible>();
     std::thread::Builder::new().name(name.into()).spawn(move || {
@@ -207,12 +237,15 @@ fn keep_repeating(name: &str, step: impl Fn() + Send + 'static) -> Result<()> {
 }
 
 /// Returns once each has made the system calls that the sandbox will forbid.
-fn start_runners(world: &'static World, count: usize) -> Result<()> {
+fn start_runners(world: &'static World, count: usize, starts_low: bool) -> Result<()> {
     let (ready, all_ready) = mpsc::channel::<Infallible>();
     for index in 0..count {
         let ready = ready.clone();
         std::thread::Builder::new().name("runner".into()).stack_size(RUNNER_STACK_BYTES).spawn(
             move || {
+                if starts_low {
+                    crate::kernel::slice::give_way(0);
+                }
                 let runner = Runner::new(world, index);
                 let runner = runner.unwrap_or_else(|error| {
                     die(&format_args!("a runner could not start: {error}"))

@@ -113,6 +113,8 @@ impl Space {
         if !(self.missing.is_faulting && self.is_whole()) {
             return Ok(());
         }
+        // A write between reading the marks of unwritten pages and putting them back would be in no checkpoint.
+        self.cpus.stop_all();
         self.missing = Missing::default();
         let all = [self.stack(), self.heap()].into_iter().chain(self.layout.ranges().skip(1));
         // Windows must stay registered with the cache's userfaultfd.

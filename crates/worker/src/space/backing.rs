@@ -10,7 +10,7 @@ mod huge;
 
 pub use huge::Density;
 
-use super::{Access, fences, regions::Regions};
+use super::{fences, regions::Regions};
 use crate::kernel::huge_pages;
 use crate::kernel::tracker::{Tracker, touched_parts};
 use huge::HugePages;
@@ -78,7 +78,14 @@ impl Backing {
         if !range.is_empty() {
             self.own(&range);
             self.freed.remove(range.clone());
-            self.freed.insert(range, Access::PLAIN);
+            self.freed.insert(range, fences::UNUSED);
+        }
+    }
+
+    /// What has just become free in `range` is a [hole](fences).
+    pub fn note_hole(&mut self, range: Range<u64>) {
+        for (part, _) in self.freed.remove(range) {
+            self.freed.insert(part, fences::HOLE);
         }
     }
 
@@ -90,13 +97,15 @@ impl Backing {
     }
 
     #[inline]
-    pub fn fence_freed(&mut self) -> io::Result<()> {
+    pub fn fence_freed(&mut self, is_exact: bool) -> io::Result<()> {
         if self.freed.is_empty() {
             return Ok(());
         }
         let freed = std::mem::take(&mut self.freed);
         // SAFETY: `note_free` checked each range, and `occupy` and `keep_only` see to its fence.
-        freed.within(0..u64::MAX).try_for_each(|(range, _)| unsafe { fences::add(range) })
+        freed
+            .within(0..u64::MAX)
+            .try_for_each(|(it, kind)| unsafe { fences::add(it, kind, is_exact) })
     }
 
     /// Leaves `range` unmapped, so that touching it faults.

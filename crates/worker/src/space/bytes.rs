@@ -2,10 +2,13 @@
 //!
 //! Invariant: every address is checked against the thread's layout first, so a bad pointer gets the
 //! thread an error and cannot fault the worker.
+//!
+//! In a thread of several cores, other fibres run while bytes are on loan. None can unmap them, but they may change. So
+//! callers copy what they mean to check or use twice, and a futex is read and changed only by atomic instructions.
 
 use super::{Block, Space};
 use crate::kernel::tracker::touched_parts;
-use std::{ops::Range, ptr, slice};
+use std::{arch::asm, ops::Range, ptr, slice};
 use tidewater_model::PAGE_BYTES;
 
 /// Why a thread's pointer cannot be followed.
@@ -46,7 +49,7 @@ impl Space {
     }
 
     /// With their addresses.
-    fn pages_with_data(
+    pub fn pages_with_data(
         &mut self,
         block: &Block,
         part: Range<u64>,
@@ -127,6 +130,32 @@ impl Space {
         Ok(())
     }
 
+    pub fn load_u32(&self, address: u64) -> Result<u32, BadAddress> {
+        let (place, value) = (self.bytes(address, 4)?.as_ptr(), &mut 0);
+        // SAFETY: it is readable. Rust's atomics would need it to be aligned.
+        unsafe { asm!("mov {:e}, [{}]", out(reg) *value, in(reg) place, options(nostack)) };
+        Ok(*value)
+    }
+
+    /// Says whether the word held `old`, and so has been changed.
+    pub fn swap_u32_if(&mut self, address: u64, old: u32, new: u32) -> Result<bool, BadAddress> {
+        let (place, mut found) = (self.bytes_mut(address, 4)?.as_mut_ptr(), old);
+        // SAFETY: it is writable.
+        unsafe {
+            asm!("lock cmpxchg [{}], {:e}", in(reg) place, in(reg) new, inout("eax") found, options(nostack))
+        };
+        Ok(found == old)
+    }
+
+    pub fn update_u32(&mut self, address: u64, new: impl Fn(u32) -> u32) -> Result<(), BadAddress> {
+        loop {
+            let old = self.load_u32(address)?;
+            if self.swap_u32_if(address, old, new(old))? {
+                return Ok(());
+            }
+        }
+    }
+
     /// Whether the running process could itself use all of `range` in that way.
     pub fn allows(&self, range: Range<u64>, need: i32) -> bool {
         let len = range.end - range.start;
@@ -145,7 +174,7 @@ impl Space {
                 .shared
                 .iter()
                 .any(|it| it.start <= range.start && range.end <= it.end)
-                && self.guarding.wanted.allows(&range, need)
+                && self.guards_allow(&range, need)
     }
 
     fn check(&self, address: u64, len: u64, need: i32) -> Result<(), BadAddress> {

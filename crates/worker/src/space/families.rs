@@ -267,6 +267,7 @@ impl Space {
     }
 
     fn empty_snapshot(&mut self, room: Range<u64>) -> io::Result<Snapshot> {
+        self.cpus.stop(|it| it.family == self.layout.families.current);
         let regions = self.layout.own_regions(0..u64::MAX);
         let regions = regions.map(|(range, access)| (range, access, access.window)).collect();
         Ok(Snapshot { regions, home_stack: self.home_stack(), pages: self.take_block(room)? })

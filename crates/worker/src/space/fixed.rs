@@ -22,6 +22,10 @@ impl FixedRange {
     /// An eviction is charged this much, so that its block is never empty.
     pub const EVICTION_BYTES: u64 = PAGE_BYTES;
 
+    pub fn occupant(&self) -> Option<Family> {
+        self.occupant
+    }
+
     pub(super) fn holds(&self, range: &Range<u64>) -> bool {
         self.used.contains(&range.start) && range.end <= self.used.end
     }

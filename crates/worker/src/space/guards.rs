@@ -2,7 +2,7 @@
 //! views that lie past their files' ends, or whose first stores must be noticed.
 //!
 //! A block is also a file's bytes, which the worker reads and writes for any process. So the worker lifts the guards
-//! that are in its way, and puts them back before the thread runs.
+//! that are in its way, and puts them back before the thread runs. No fibre runs meanwhile.
 
 use super::{Access, Space};
 use serde::{Deserialize, Serialize};
@@ -19,8 +19,12 @@ pub struct Guards {
 #[derive(Default)]
 pub(super) struct Guarding {
     pub wanted: Guards,
+    /// Those of the other processes that are running, if the thread has several cores.
+    beside: Guards,
     applied: Guards,
     is_behind: bool,
+    /// The part of `wanted` that the process may store to, and that is guarded only so that it is noticed.
+    watched: PageSet,
     /// The guarded pages that the worker has written for the process.
     pub written: PageSet,
     /// No guards are set while a block is [lent](Space::lend).
@@ -56,8 +60,12 @@ impl Guards {
         }
     }
 
+    pub fn forbidden(&self, need: i32) -> &PageSet {
+        if need == libc::PROT_READ { &self.unreadable } else { &self.unwritable }
+    }
+
     pub fn allows(&self, range: &Range<u64>, need: i32) -> bool {
-        let set = if need == libc::PROT_READ { &self.unreadable } else { &self.unwritable };
+        let set = self.forbidden(need);
         let next = set.runs().partition_point(|run| run.end <= range.start);
         set.runs().get(next).is_none_or(|run| run.start >= range.end)
     }
@@ -73,16 +81,68 @@ impl Space {
         &self.guarding.wanted
     }
 
+    pub fn watched(&self) -> &PageSet {
+        &self.guarding.watched
+    }
+
+    /// As [`Self::set_guards`], and the stores that they allow to `pages` fault too.
+    pub fn set_watched_guards(&mut self, mut guards: Guards, pages: PageSet) {
+        self.guarding.watched = pages.difference(&guards.unwritable);
+        if !pages.is_empty() {
+            // A fibre that ran on could store unnoticed.
+            if !pages.difference(&self.guarding.applied.unwritable).is_empty() {
+                self.cpus.stop_all();
+            }
+            guards.forbid_stores(&pages);
+        }
+        self.set_guards(guards);
+    }
+
+    /// Whether the process's own guards allow it.
+    pub(super) fn guards_allow(&self, range: &Range<u64>, need: i32) -> bool {
+        let Guarding { wanted, watched, .. } = &self.guarding;
+        wanted.allows(range, need)
+            || need == libc::PROT_WRITE
+                && pages_of(range).intersection(&wanted.unwritable).difference(watched).is_empty()
+    }
+
     pub fn set_guards(&mut self, guards: Guards) {
         if self.guarding.is_lending {
             return;
         }
         // The worker may read whatever the process may.
-        for run in self.guarding.applied.unreadable.difference(&guards.unreadable).runs() {
+        let Guarding { applied, beside, .. } = &self.guarding;
+        let mut in_the_way = applied.unreadable.difference(&guards.unreadable);
+        if !beside.is_empty() {
+            let shared = self.layout.families.shared.iter().cloned().collect();
+            in_the_way.remove(&beside.unreadable.difference(&shared));
+        }
+        for run in in_the_way.runs() {
             self.lift_guards(run.clone(), libc::PROT_READ);
         }
-        self.guarding.is_behind = guards != self.guarding.applied;
+        self.guarding.is_behind |= guards != self.guarding.applied;
         self.guarding.wanted = guards;
+    }
+
+    pub fn set_guards_beside(&mut self, guards: Guards) {
+        self.guarding.is_behind |= guards != self.guarding.beside;
+        self.guarding.beside = guards;
+    }
+
+    /// Whether a fault there is due to another process's guards alone.
+    pub fn is_guarded_for_others(&self, address: u64) -> bool {
+        let (Guarding { wanted, beside, .. }, byte) =
+            (&self.guarding, address..address.saturating_add(1));
+        wanted.allows(&byte, libc::PROT_WRITE) && !beside.allows(&byte, libc::PROT_WRITE)
+    }
+
+    /// Whether another process's guards would keep the worker from reading this one's memory.
+    pub fn is_hidden_by_others(&self) -> bool {
+        let Guarding { wanted, beside, .. } = &self.guarding;
+        let hides = |it: &Range<u64>| {
+            !pages_of(it).intersection(&beside.unreadable).difference(&wanted.unreadable).is_empty()
+        };
+        !beside.unreadable.is_empty() && self.layout.families.shared.iter().any(hides)
     }
 
     #[inline]
@@ -101,17 +161,19 @@ impl Space {
 
     /// Must come before the thread runs.
     pub fn apply_guards(&mut self) -> io::Result<()> {
-        let Guarding { wanted, applied, is_behind, .. } = &mut self.guarding;
+        let Guarding { wanted, beside, applied, is_behind, .. } = &mut self.guarding;
         if !std::mem::take(is_behind) {
             return Ok(());
         }
+        let wanted = &mut wanted.clone();
+        wanted.add(beside);
         let read_only = |it: &Guards| it.unwritable.difference(&it.unreadable);
         let freed = applied.unwritable.difference(&wanted.unwritable);
         let changes = [
             (read_only(wanted).difference(&read_only(applied)), libc::PROT_READ),
             (wanted.unreadable.difference(&applied.unreadable), libc::PROT_NONE),
         ];
-        *applied = wanted.clone();
+        std::mem::swap(applied, wanted);
         self.unguard(&freed)?;
         for (pages, protection) in changes {
             pages
@@ -146,6 +208,8 @@ impl Space {
     }
 
     fn lift(&mut self, pages: &PageSet) -> io::Result<()> {
+        self.cpus.stop_all();
+        self.guarding.beside = Guards::default();
         self.unguard(pages)?;
         self.guarding.applied.allow(pages, Access::PLAIN.protection);
         self.guarding.is_behind = true;

@@ -6,6 +6,7 @@
 mod arrival;
 mod backing;
 mod bytes;
+mod cpus;
 mod families;
 mod fences;
 mod fixed;
@@ -18,6 +19,7 @@ mod windows;
 
 pub use backing::Backing;
 pub use bytes::BadAddress;
+pub use cpus::OnCpu;
 pub use families::{Family, SavedFamilies, Snapshot};
 pub use fences::make_way_for;
 pub use fixed::FixedRange;
@@ -83,6 +85,8 @@ impl Block {
 }
 
 pub struct Space {
+    /// It comes first, so that they are stopped before their memory is dropped.
+    pub cpus: cpus::Cpus,
     files: &'static JobFiles,
     layout: Layout,
     backing: Backing,
@@ -119,9 +123,9 @@ impl Space {
     }
 
     fn assemble(files: &'static JobFiles, layout: Layout, backing: Backing) -> Self {
-        let (missing, tables, promotion, guarding, windows) = Default::default();
+        let (cpus, missing, tables, promotion, guarding, windows) = Default::default();
         let mut this =
-            Self { files, layout, backing, missing, tables, promotion, guarding, windows };
+            Self { cpus, files, layout, backing, missing, tables, promotion, guarding, windows };
         this.list_windows();
         this
     }
@@ -133,6 +137,12 @@ impl Space {
         for (at, contents) in self.files.private_data() {
             let target = self.bytes_mut(base + at, contents.len() as u64);
             target.expect("it was mapped just now").copy_from_slice(contents);
+        }
+        for (segment, pages) in image.own_pages().filter(|_| self.files.is_loaded_exactly) {
+            let access = Access::new(segment.protection());
+            if pages.start >= image.private_from && !access.is_plain() {
+                self.protect(base + pages.start..base + pages.end, access)?;
+            }
         }
         Ok(())
     }
@@ -187,6 +197,14 @@ impl Space {
             self.backing.punch(unused)?;
         }
         self.layout.free().runs().iter().for_each(|run| self.backing.note_free(run.clone()));
+        for extent in &self.layout.extents {
+            let mut gaps = Vec::from_iter(
+                self.layout.gaps.all().filter(|it| extent.range().contains(&it.start)),
+            );
+            gaps.sort_by_key(|it| it.end - it.start);
+            // The longest is the one that the thread has yet to use up.
+            gaps.into_iter().rev().skip(1).for_each(|it| self.backing.note_hole(it));
+        }
         if self.has_executable_stack() {
             self.backing.protect(stack, Access::PLAIN.protection | libc::PROT_EXEC)?;
         }
@@ -207,8 +225,8 @@ impl Space {
 
     /// Has the addresses that are free by now fault when they are touched.
     #[inline]
-    pub fn fence_freed(&mut self) -> io::Result<()> {
-        self.backing.fence_freed()
+    pub fn fence_freed(&mut self, is_exact: bool) -> io::Result<()> {
+        self.backing.fence_freed(is_exact)
     }
 
     pub fn into_memory(self) -> (Backing, PageSet) {
@@ -280,6 +298,7 @@ impl Space {
         self.backing.add(extent)?;
         self.layout.extents.push(extent);
         self.layout.gaps.give(extent.range());
+        self.backing.note_free(extent.range());
         Ok(())
     }
 
@@ -318,6 +337,11 @@ impl Space {
         Ok(())
     }
 
+    /// As [`Self::unmap`], where a program has asked for it and so may still have pointers there.
+    pub fn make_hole(&mut self, range: Range<u64>) -> io::Result<()> {
+        self.unmap(range.clone()).map(|()| self.backing.note_hole(range))
+    }
+
     pub fn protect(&mut self, range: Range<u64>, access: Access) -> io::Result<()> {
         if access.charged && self.windows.is_some() {
             self.copy_windows(range.clone())?;
@@ -352,10 +376,11 @@ impl Space {
     pub fn remap(&mut self, from: Range<u64>, to: Range<u64>, access: Access) -> io::Result<()> {
         if access.charged {
             self.protect(from.clone(), Access::PLAIN)?;
+            self.backing.occupy(to.clone())?;
             self.make_zeros(to.clone())?;
             self.backing.transfer(from.clone(), to.start)?;
         }
-        self.unmap(from)?;
+        self.make_hole(from)?;
         self.map(to, access)
     }
 

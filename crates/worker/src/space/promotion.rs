@@ -62,7 +62,8 @@ impl Space {
     /// The thread has run for that long.
     pub fn promote_pages(&mut self, run_time: Duration, clean_spans: &CleanSpans) {
         let state = &mut self.promotion;
-        state.run_time += run_time;
+        // A step may hold up all of its CPUs.
+        state.run_time += run_time / (self.cpus.len() + 1) as u32;
         if state.run_time < PERIOD || !self.backing.may_have_huge_pages() {
             return;
         }
@@ -114,10 +115,16 @@ impl Space {
             return Work::OnCredit;
         }
         state.cursor = start + HUGE_PAGE_BYTES;
-        let Some(density) = self.backing.density(start) else { return Work::OnCredit };
+        let Some(mut density) = self.backing.density(start) else { return Work::OnCredit };
         if !state.were_dense.contains(&start) {
             state.are_dense.insert(start);
             return Work::OnCredit;
+        }
+        if matches!(density, Density::FullAndUnwritten) && self.cpus.running().next().is_some() {
+            // The span is marked as unwritten again afterwards, so a write meanwhile would be in no checkpoint.
+            self.cpus.stop_all();
+            let Some(still) = self.backing.density(start) else { return Work::OnCredit };
+            density = still;
         }
         let mut promote = || self.backing.promote(start, density);
         let promoted = match density {

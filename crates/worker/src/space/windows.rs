@@ -100,6 +100,8 @@ impl Space {
     pub(super) fn copy_windows(&mut self, range: Range<u64>) -> io::Result<()> {
         let windows = Vec::from_iter(self.layout.regions.within(range).filter_map(Window::of));
         for Window { range, source } in windows {
+            // It holds zeros for a moment.
+            self.cpus.stop(|it| it.family == self.layout.families.current);
             let (inputs, len) = (&self.files.inputs, range.end - range.start);
             self.unmap(range.clone())?;
             self.map(range.clone(), Access { lasting: true, ..Access::PLAIN })?;

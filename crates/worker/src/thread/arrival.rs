@@ -29,7 +29,20 @@ impl Thread {
 
     pub(super) fn park(&mut self, wanted: Range<u64>, fx: &mut Effects) {
         self.stalls.parked = Some((wanted.clone(), fx.now));
+        self.ask_for_pages(wanted, fx);
+    }
+
+    pub(super) fn ask_for_pages(&self, wanted: Range<u64>, fx: &mut Effects) {
         fx.events.push(Event::Fault { wanted, stalled: self.stalls.total });
+    }
+
+    /// Only the running fibre is to wait for them.
+    pub(super) fn take_parking(&mut self) -> Option<(Range<u64>, Duration)> {
+        self.stalls.parked.take()
+    }
+
+    pub(super) fn count_stall(&mut self, time: Duration) {
+        self.stalls.total += time;
     }
 
     /// Stops a call unless these bytes have arrived. They need not be mapped.
@@ -63,6 +76,9 @@ impl Thread {
         if let Some((_, since)) = self.stalls.parked.take_if(has_come) {
             self.stalls.total += fx.now.saturating_sub(since);
             fx.wake = true;
+        }
+        if self.is_parallel() {
+            self.unpark_fibres(fx);
         }
         if self.space.is_whole() {
             fx.events.push(Event::Whole { stalled: self.stalls.total });

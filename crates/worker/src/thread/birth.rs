@@ -50,6 +50,7 @@ impl Thread {
             noticed: BTreeSet::new(),
         };
         let mut thread = Self::assemble(program, io, space, state, extents);
+        thread.enter_view();
         if program.files.may_read_counter {
             thread.watch_counter();
         }

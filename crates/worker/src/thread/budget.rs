@@ -3,7 +3,7 @@
 //! Invariant: when a thread asks, and for how much, depends only on its own history. What the node
 //! answers, and which spare extent was at hand, go through the log.
 
-use super::{Next, Outcome, Stop, Thread, ready};
+use super::{Lock, Next, Outcome, Stop, Thread, ready};
 use serde::{Deserialize, Serialize};
 use std::{mem, ops::Range};
 use tidewater_model::units::Size;
@@ -54,6 +54,11 @@ impl Thread {
         let used_bytes = self.space.used_bytes();
         let wanted = used_bytes.saturating_add(extra_bytes);
         let cap = self.program.job.spec.memory_cap_bytes.unwrap_or(LARGEST_MAPPING_BYTES);
+        if extra_bytes > 0 && wanted > cap.min(self.state.budget.charge_bytes) {
+            self.lock(Lock::Memory)?;
+        } else if extra_bytes > 0 {
+            self.await_unlocked(Lock::Memory)?;
+        }
         if extra_bytes > 0 && wanted > cap {
             self.retry_without_cache()?;
             return self.refuse(
@@ -92,6 +97,7 @@ impl Thread {
         let used_bytes = self.space.used_bytes();
         let cap = self.program.job.spec.memory_cap_bytes.unwrap_or(LARGEST_MAPPING_BYTES);
         if used_bytes + extra_bytes > self.state.budget.charge_bytes {
+            self.lock(Lock::Memory)?;
             let asked = step_ahead(used_bytes, extra_bytes);
             if asked > cap || ready(self.io.try_memory(asked, false, fx))?.is_err() {
                 return Ok(false);
@@ -106,6 +112,7 @@ impl Thread {
         if let Some(room) = self.space.layout().find_free(len) {
             return Ok(room);
         }
+        self.lock(Lock::Memory)?;
         // Doubling keeps the extents few.
         let held_bytes: u64 = self.space.layout().extents().iter().map(|extent| extent.len).sum();
         let class = Extent::class_for(len.max(held_bytes.min(16 << 30)));

@@ -6,9 +6,10 @@ use crate::program::STACK_GAP_BYTES;
 use crate::space::{Access, BadAddress, Window};
 use std::ops::Range;
 use tidewater_model::units::Size;
-use tidewater_model::{EXTENT_SPACE, Exit, INLINE_SPACE, PAGE_BYTES};
+use tidewater_model::{EXTENT_SPACE, Exit, INLINE_SPACE, LATE_SPACE, PAGE_BYTES};
 use tidewater_protocol::thread_io::Effects;
 
+const SEGV_MAPERR: i32 = 1;
 const CPUID: [u8; 2] = [0x0f, 0xa2];
 /// Of the instructions that the worker answers, `rdtscp` is the longest.
 const LONGEST_ANSWERED_BYTES: u64 = 3;
@@ -22,17 +23,29 @@ pub(super) fn killed(signal: i32, reason: String) -> Exit {
 
 impl Thread {
     pub(super) fn on_fault(&mut self, fault: Fault) -> Next {
-        let Fault { signal, code, address, may_lack_block, .. } = fault;
+        let Fault { signal, address, may_lack_block, .. } = fault;
         if may_lack_block && self.program.files.inputs.remote_at(address).is_some() {
             return Next::AwaitPage(address);
         }
         let source =
             Window::source_of(self.space.windows(), address).filter(|_| signal == libc::SIGBUS);
+        if may_lack_block && self.program.files.inputs.lacks_late_file_at(source.unwrap_or(address))
+        {
+            return Next::AwaitPage(address);
+        }
         if may_lack_block
             && self.program.files.load(self.space.image_base(), source.unwrap_or(address))
         {
             return Next::Resume;
         }
+        // That space is all mapped, in a way that differs between nodes. But to a thread only its files are.
+        let is_vacant = LATE_SPACE.contains(&address) && may_lack_block;
+        let fault = if is_vacant {
+            Fault { signal: libc::SIGSEGV, code: SEGV_MAPERR, ..fault }
+        } else {
+            fault
+        };
+        let Fault { signal, code, .. } = fault;
         if (signal, code) == (libc::SIGSEGV, libc::SI_KERNEL)
             && let Some(next) = self.await_instruction().or_else(|| self.on_counter_fault())
         {
@@ -49,6 +62,15 @@ impl Thread {
                     format!("bus error at address {address:#x}, past the end of a mapped file");
                 let fault = Fault { signal: libc::SIGBUS, code: libc::BUS_ADRERR, ..fault };
                 return self.signal_fault(fault, format!("{what}, {}", self.whereabouts()));
+            }
+            libc::SIGSEGV if self.note_store_to_holes(address..address.saturating_add(1)) => {
+                return Next::Resume;
+            }
+            libc::SIGSEGV if let Some(next) = self.on_alias_fault(address) => return next,
+            libc::SIGSEGV
+                if let Some(exit) = self.exit_for_doubt(address..address.saturating_add(1)) =>
+            {
+                return Next::Exit(exit);
             }
             libc::SIGSEGV if self.allow_first_store(address) => return Next::Resume,
             libc::SIGSEGV if self.stack_may_reach(address) => return Next::GrowStack(address),

@@ -13,6 +13,9 @@ impl Thread {
         let args =
             [Reg::Rdi, Reg::Rsi, Reg::Rdx, Reg::Rcx, Reg::R8].map(|reg| self.state.registers[reg]);
         let result = match self.answer_at_gate(args, fx) {
+            Err(Stop::Errno(_)) if let Some(exit) = self.exit_for_doubt(0..u64::MAX) => {
+                Err(Stop::Exit(exit))?
+            }
             Err(Stop::Errno(_)) => error::INVALID,
             other => other?,
         };
@@ -28,6 +31,7 @@ impl Thread {
             call::PARENT => self.io.parent().map_or(error::NO_SUCH_THREAD, id),
             call::SEND => {
                 self.require_mapped(&[[c, d]])?;
+                self.send_note(ThreadId(a), b, fx)?;
                 let sent = ready(self.io.try_send(ThreadId(a), b, self.space.bytes(c, d)?, fx))?;
                 sent.map_or_else(MailError::code, |()| 0)
             }
@@ -67,9 +71,12 @@ impl Thread {
         self.space.bytes_mut(request, size_of::<Receive>() as u64)?;
         self.space.bytes_mut(address, if peek == 0 { capacity } else { 0 })?;
         let from = (from != Receive::ANYONE).then_some(ThreadId(from));
-        let envelope = match self.find_message(from, port, timeout_ns, fx)? {
-            Ok(envelope) => envelope,
-            Err(error) => return Ok(error.code()),
+        let envelope = loop {
+            match self.find_message(from, port, timeout_ns, fx)? {
+                Ok(envelope) if self.take_note(envelope, port, fx) => {}
+                Ok(envelope) => break envelope,
+                Err(error) => return Ok(error.code()),
+            }
         };
         let len = envelope.len as u64;
         let takes = peek == 0 && len <= capacity;

@@ -18,6 +18,7 @@ mod linux;
 mod notices;
 mod start;
 mod template;
+mod wait_state;
 
 use crate::cpu::{Reg, Registers, Station, Trap};
 use crate::job_files::JobFiles;
@@ -27,6 +28,8 @@ use crate::shared_page::SharedPage;
 use crate::space::{Backing, BadAddress, FixedRange, Layout, SavedFamilies, Space, Window};
 use arrival::Stalls;
 use budget::Budget;
+use linux::Lock;
+pub use linux::{Demand, Loaded};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -46,6 +49,17 @@ pub struct Program {
     pub files: JobFiles,
     pub page: &'static SharedPage,
     pub templates: template::Templates,
+}
+
+impl Program {
+    /// How many each of its threads has.
+    pub fn cpus(&self) -> usize {
+        self.job.spec.cpus as usize
+    }
+
+    pub fn is_wide(&self) -> bool {
+        self.job.spec.is_wide()
+    }
 }
 
 pub struct Thread {
@@ -74,6 +88,9 @@ pub struct Thread {
     /// How many of the ranges that its call needs have come. A small cache may have lost them again.
     remote_ranges_seen: usize,
     spins: linux::SpinDetector,
+    parallel: Box<linux::Parallel>,
+    /// It last stopped running to make a call.
+    has_made_call: bool,
     /// Work reported since it was last collected.
     pub progress: u64,
 }
@@ -90,6 +107,7 @@ struct Trailer<
     Y = Box<linux::System>,
     E = linux::Evicted,
     A = linux::Additions,
+    V = linux::AdditionsV4,
 > {
     state: S,
     layout: L,
@@ -120,6 +138,12 @@ struct Trailer<
     runs: linux::Runs,
     #[serde(default)]
     additions: A,
+    #[serde(default)]
+    layer: linux::Layer,
+    #[serde(default)]
+    v4: V,
+    #[serde(default)]
+    commits: Option<tidewater_protocol::thread_io::Commits>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -171,6 +195,18 @@ enum Next {
     Signal,
     /// One of several processes ends, with this status for `wait`.
     EndProcess(i32),
+    /// It has used a hidden view. If it is stuck, the same instruction has hidden that.
+    ShowViews {
+        is_stuck: bool,
+    },
+}
+
+impl Next {
+    /// Whether the worker may read the process's memory for it, or give the turn to another.
+    fn may_use_memory(&self) -> bool {
+        use Next::{AwaitPage, Deliver, Nothing, Resume, Stop, Stopped};
+        !matches!(self, Resume | AwaitPage(_) | Nothing | Stop | Deliver | Stopped)
+    }
 }
 
 /// Where a thread stands once its calls have been answered as far as they can be.
@@ -251,6 +287,7 @@ impl Thread {
         layout.executable_stack = trailer.executable_stack;
         layout.fixed = trailer.fixed;
         io.attach(payloads).map_err(io::Error::other)?;
+        io.set_commits(trailer.commits);
         if !layout.extents().iter().all(|extent| extents.contains(extent)) {
             return Err(io::Error::other("it uses addresses that are no longer its own"));
         }
@@ -266,6 +303,8 @@ impl Thread {
             ..Self::assemble(program, io, space, state, extents)
         };
         this.system.additions = trailer.additions;
+        *this.state.process.layer() = trailer.layer;
+        this.system.v4 = trailer.v4;
         this.restore_tasks(trailer.tasks);
         Ok(this)
     }
@@ -296,6 +335,7 @@ impl Thread {
             runs: Default::default(),
             undelivered: None,
             prelude: None,
+            has_made_call: false,
             executable: None,
             spare_extents,
             stalls,
@@ -303,9 +343,11 @@ impl Thread {
             remote_wait: None,
             remote_ranges_seen: 0,
             spins,
+            parallel: Box::default(),
             progress: 0,
         };
         this.io.set_behaviour(program.job.behaviour);
+        this.choose_how_to_run();
         this.set_extents(extents);
         this
     }
@@ -317,6 +359,9 @@ impl Thread {
 
     /// Returns the capture, and the rest of its record.
     pub fn capture(&mut self, purpose: Purpose, now: Duration) -> (Capture, Writer) {
+        if purpose != Purpose::Luggage {
+            self.recall_fibres();
+        }
         self.keep_time();
         let (log_end, charge_bytes) = (self.io.capture(purpose, now), self.charge_bytes());
         let mut rest = if purpose == Purpose::Luggage {
@@ -324,7 +369,7 @@ impl Thread {
             Writer::new(charge_bytes, bodies, &packing)
         } else {
             self.swap_undelivered();
-            let tasks = self.tasks();
+            let (tasks, layer) = (self.tasks(), self.state.process.layer().clone());
             let mut light = (purpose == Purpose::Move).then(|| self.io.without_luggage()).flatten();
             let io = light.as_mut().unwrap_or(&mut self.io);
             let payloads = io.detach();
@@ -345,6 +390,9 @@ impl Thread {
                 fixed: self.space.layout().fixed.clone(),
                 evicted: &self.evicted,
                 additions: &self.system.additions,
+                layer,
+                v4: &self.system.v4,
+                commits: io.commits(),
             };
             let writer = Writer::new(charge_bytes, payloads.clone(), &trailer);
             io.attach(payloads).expect("they are its own");
@@ -371,6 +419,7 @@ impl Thread {
 
     /// Its job is ending. A thread that is exiting delivers its files anyway, once their chunks are stored.
     pub fn stop(&mut self, deliver: bool, fx: &mut Effects) {
+        self.recall_fibres();
         let is_exiting = !mem::take(&mut self.is_exit_held)
             && matches!(self.state.next, Next::Exit(_))
             && !self.io.is_broken()
@@ -423,7 +472,14 @@ impl Thread {
         assert!(matches!(self.state.next, Next::Resume), "a thread ran in the middle of a call");
         self.allow_preemption();
         counter::set_faulting(self.counter.is_logged());
-        self.state.next = match self.run_until_trap(station) {
+        let trap = self.run_until_trap(station);
+        self.take_trap(trap);
+    }
+
+    /// There is none if the fibre was found to spin.
+    #[inline(always)]
+    fn take_trap(&mut self, trap: Option<Trap>) {
+        self.state.next = match trap {
             Some(Trap::Fault(fault)) => self.on_fault(fault),
             _ if self.has_leapt_to_a_neighbour() => self.on_leap(),
             None => self.on_spin(),
@@ -438,7 +494,9 @@ impl Thread {
             Some(Trap::Syscall32) if self.behaves_as(Behaviour::V2) => Next::Syscall32,
             Some(Trap::Syscall | Trap::Syscall32) => Next::Syscall,
         };
-        if matches!(self.state.next, Next::Gate | Next::Syscall | Next::Syscall32) {
+        self.has_made_call =
+            matches!(self.state.next, Next::Gate | Next::Syscall | Next::Syscall32);
+        if self.has_made_call {
             self.count_stores_to_files();
         }
         if self.prelude.is_some() && !matches!(self.state.next, Next::Resume) {
@@ -476,11 +534,22 @@ impl Thread {
         if self.io.take_due_stop(fx) {
             self.stop(true, fx);
         }
-        self.write_notices(fx)?;
+        if self.is_parallel() {
+            // They hold up no fibre.
+            let _ = self.write_notices(fx);
+            self.prepare_parallel_step()?;
+        } else {
+            self.write_notices(fx)?;
+        }
         self.space.finish_arriving()?;
+        self.require_view()?;
         let was_shedding = self.system.additions.must_shed_cache;
+        let is_between_tries = self.is_parallel() && self.only_prepares_another_try();
         let outcome = self.try_next(fx);
         self.note_writes_to_views();
+        if is_between_tries && outcome.is_ok() {
+            return outcome;
+        }
         if was_shedding != self.system.additions.must_shed_cache
             && !matches!(outcome, Err(Stop::Broken(_)))
         {
@@ -490,6 +559,10 @@ impl Thread {
         if !matches!(outcome, Err(Stop::Blocked | Stop::Missing(_)))
             && self.behaves_as(Behaviour::V3)
         {
+            if !self.is_locked(Lock::Files) {
+                self.system.v4.storage.end_call();
+            }
+            self.unlock();
             self.release_notices();
             self.note_peak();
         }
@@ -500,22 +573,44 @@ impl Thread {
     fn try_next(&mut self, fx: &mut Effects) -> Outcome<bool> {
         match self.state.next.clone() {
             _ if self.is_parked() => return Err(Stop::Blocked),
-            _ if self.system.additions.must_shed_cache && self.may_shed_cache() => {
+            ref next
+                if next.may_use_memory()
+                    && let Err(stop) = self.require_mirrors() =>
+            {
+                return Err(stop);
+            }
+            _ if self.has_hidden_views() && self.state.next.may_use_memory() => {
+                self.show_views(fx)?
+            }
+            _ if self.system.additions.must_shed_cache
+                && self.may_shed_cache()
+                && !self.is_locked(Lock::Files) =>
+            {
                 self.shed_cache(fx)?
             }
             Next::Resume if self.check_cpu_limits(fx)? => self.state.next = self.signal_or_resume(),
             Next::Resume => {
+                self.draw_for_stores(fx)?;
                 self.refresh_views(fx)?;
+                self.charge_holes(fx)?;
                 self.space.apply_guards()?;
                 if self.behaves_as(Behaviour::V3) {
-                    self.space.fence_freed()?;
+                    self.space.fence_freed(self.behaves_as(Behaviour::V4))?;
                 }
                 return Ok(true);
             }
             Next::AwaitPage(address) => {
                 self.load_remote_page(address)?;
+                self.require_late_at(address)?;
                 self.state.next = Next::Resume;
                 self.require(address, 1)?;
+            }
+            Next::ShowViews { is_stuck } => {
+                if is_stuck {
+                    self.require(0, u64::MAX)?;
+                    self.copy_between_aliases()?;
+                }
+                self.state.next = Next::Resume;
             }
             Next::Nothing => return Err(Stop::Blocked),
             Next::Stopped if self.undelivered.is_some() => return Err(Stop::Blocked),
@@ -549,6 +644,8 @@ impl Thread {
             Next::ReadCounter { with_core } => self.read_counter(with_core, fx)?,
             Next::Execute => self.execute_command(fx)?,
             Next::Preempt => self.preempt(fx)?,
+            Next::Switch if self.is_parallel() => self.pick_fibre(fx)?,
+            Next::BeginTurn if self.is_parallel() => self.resume_fibre(fx)?,
             Next::Switch => self.switch_fibres(fx)?,
             Next::BeginTurn => self.begin_turn(fx)?,
             Next::Signal => self.act_on_signal(fx)?,
@@ -562,6 +659,10 @@ impl Thread {
             Next::Exit(exit) => {
                 self.require(0, u64::MAX)?;
                 ready(self.io.try_mark_unpreempted(fx))?;
+                if exit.status == 0 {
+                    self.copy_up_renamed(fx)?;
+                    self.hand_over_order(fx)?;
+                }
                 self.explain_death(&exit);
                 self.explain_refused_file();
                 self.explain_undelivered_link();

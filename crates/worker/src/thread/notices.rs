@@ -2,7 +2,7 @@
 //!
 //! Invariant: each is written at a point that the thread's history fixes, since a write may be logged.
 
-use super::{Outcome, Thread, ready};
+use super::{Lock, Outcome, Thread, ready};
 use tidewater_model::Behaviour;
 use tidewater_protocol::thread_io::Effects;
 use tidewater_protocol::wire::control::Stream;
@@ -42,6 +42,7 @@ impl Thread {
 
     pub(super) fn write_notices(&mut self, fx: &mut Effects) -> Outcome<()> {
         while !self.state.notices.is_empty() {
+            self.await_unlocked(Lock::Output)?;
             let taken = ready(self.io.try_write(&Stream::Stderr, &self.state.notices, fx))?;
             self.state.notices.drain(..taken);
         }

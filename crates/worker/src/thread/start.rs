@@ -6,11 +6,12 @@
 
 use super::linux;
 use crate::cpu::vdso;
-use crate::program::{FIRST_STACK_BYTES, Image};
+use crate::program::{FIRST_STACK_BYTES, Image, SLURM_JOB_VARIABLE};
 use crate::space::Space;
 use std::iter;
 use tidewater_model::{Behaviour, INDEX_VARIABLE, Job, PAGE_BYTES, ThreadId};
 
+const SLURM_INDEX_VARIABLE: &str = "SLURM_ARRAY_TASK_ID";
 const RANDOM_BYTES: usize = 16;
 /// There is one more after `execve`, and one for a vDSO.
 const AUXILIARY_COUNT: usize = 14;
@@ -33,6 +34,12 @@ pub fn padding_bytes(job: &Job) -> u64 {
     random_for_layout(job, u64::MAX - 1).map_or(0, |it| it % (PAGE_BYTES / 16) * 16)
 }
 
+/// They are decimal, since scripts do sums with them.
+fn slurm_ids(job: &Job) -> impl Iterator<Item = String> {
+    let own = [SLURM_JOB_VARIABLE, "SLURM_JOBID"].map(|name| format!("{name}={}", job.id.0));
+    own.into_iter().chain(job.task.map(|it| format!("SLURM_ARRAY_JOB_ID={}", it.array.0)))
+}
+
 impl Start {
     pub fn of_job(job: &Job, me: ThreadId) -> Self {
         let spec = &job.spec;
@@ -45,6 +52,18 @@ impl Start {
             .filter(|(name, _)| !matches!(&name[..], "TIDEWATER_RANK" | "TIDEWATER_SIZE"))
             .filter(|(name, _)| job.task.is_none() || name != INDEX_VARIABLE);
         let index = job.task.map(|task| format!("{INDEX_VARIABLE}={}", task.index));
+        // A script that was written for Slurm would otherwise take the same sample in every task.
+        let is_slurms = job.task.filter(|_| job.behaviour >= Behaviour::V4);
+        let theirs = theirs.filter(|(name, _)| is_slurms.is_none() || name != SLURM_INDEX_VARIABLE);
+        let index = index
+            .into_iter()
+            .chain(is_slurms.map(|it| format!("{SLURM_INDEX_VARIABLE}={}", it.index)));
+        let wants_ids = |(name, value): &(String, String)| {
+            name == SLURM_JOB_VARIABLE && value.is_empty() && job.behaviour >= Behaviour::V4
+        };
+        let index =
+            index.chain(spec.env.iter().filter(|it| wants_ids(it)).flat_map(|_| slurm_ids(job)));
+        let theirs = theirs.filter(|it| !wants_ids(it));
         let env = ours.chain(theirs.map(|(name, value)| format!("{name}={value}"))).chain(index);
         Self {
             args: iter::once(&spec.name).chain(&*spec.args).cloned().map(Vec::from).collect(),

@@ -4,5 +4,6 @@ mod failing;
 mod limits;
 mod memory;
 mod moving;
+mod parallel;
 mod support;
 mod system;

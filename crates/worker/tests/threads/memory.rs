@@ -84,7 +84,11 @@ async fn only_what_a_thread_wrote_is_copied_again() {
         let said = rig.first().stdout.len();
         rig.until(|rig| rig.first().stdout.len() > said).await;
         assert!(rig.update(FIRST, &mut pages).bytes() <= 8 * PAGE_BYTES);
-        if ahead { rig.move_ahead_of_pages(FIRST).await } else { rig.move_thread(FIRST, 2).await }
+        if ahead {
+            rig.move_ahead_of_pages(FIRST).await;
+        } else {
+            rig.move_thread(FIRST, 2).await;
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 //! `witness talk-in-step STEPS` also waits for its neighbour in each step, and spawns only in the last quarter.
 //! With `stay` after its steps, a talker spawns more often, and no rank exits.
 //! `witness task` prints `began INDEX VALUE`, sleeps, and prints `ended INDEX VALUE`. Each birth draws another value.
+//! `witness race STEPS` is for a rank with `--cpus`. Its OS threads race to take the steps, and it keeps no beacon.
 //!
 //! Every other rank keeps a [`Beacon`] for the harness to read from outside, and first prints
 //! `beacon ADDRESS`. One that spins prints no more. One that talks folds the clock, randomness, arrival
@@ -309,11 +310,56 @@ fn task() {
     println!("ended {index} {value}");
 }
 
+/// Each OS thread counts its stores to a heap that all share, so a checkpoint or a move that misses one is seen.
+fn race(steps: u64) {
+    const THREADS: usize = 3;
+    const PAGES: usize = 512;
+    let heap = Vec::from_iter((0..PAGES * PAGE_WORDS).map(|_| AtomicU64::new(0)));
+    let story = std::sync::Mutex::new((0, 0, File::create("raced").expect("it can be made")));
+    let run = |me: usize| {
+        let (mut stores, mut seen) = (0, 0);
+        loop {
+            for _ in 0..200_000 {
+                seen = mix(seen, stores);
+                let page = &heap[(seen >> 32) as usize % PAGES * PAGE_WORDS..];
+                page[me].fetch_add(1, SeqCst);
+                (stores, seen) = (stores + 1, seen ^ page[(me + 1) % THREADS].load(SeqCst));
+            }
+            let counted: u64 =
+                heap.iter().skip(me).step_by(PAGE_WORDS).map(|it| it.load(SeqCst)).sum();
+            if counted != stores {
+                println!("torn heap {counted} {stores}");
+            }
+            std::thread::sleep(Duration::from_millis(100));
+            let (step, state, file) = &mut *story.lock().expect("none panics");
+            if *step == steps {
+                return;
+            }
+            let after = 1 | mix(
+                *state,
+                seen ^ SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_nanos() as u64),
+            );
+            *step += 1;
+            println!("step {step} {state} {after}");
+            *state = after;
+            if step.is_multiple_of(16) || *step == steps {
+                let write = |mib: u64| file.write_all_at(&state.to_le_bytes(), mib << 20);
+                (0..FILE_MIB as u64).try_for_each(write).expect("it has room");
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..THREADS).for_each(|me| _ = scope.spawn(move || run(me))));
+    println!("filed {}\ndone", story.lock().expect("none panics").1);
+}
+
 fn main() {
     test_programs::use_native_counter();
     tidewater::main(|| {
         if mode() == "task" {
             return task();
+        }
+        if mode() == "race" {
+            return race(arg(2));
         }
         BEACON.light();
         if mode() == "spin" {

@@ -126,9 +126,16 @@ fn mail_that_workers_do_not_read_does_not_fill_their_node_past_their_quota() {
     let mail = frames([FromWorker::Mail(vec![packet(ThreadId(0), ThreadId(0), 3900)])]);
     let flooder = scene.with_frames(&mail, &["deaf", "10000"]);
     let jobs = [(); 6].map(|()| scene.cluster.submit(&flooder));
-    jobs.into_iter().for_each(|job| drop(scene.cluster.lines(job, 1)));
+    thread::sleep(Duration::from_secs(10));
+    let early_mib = resident_mib();
+    // A flooder may go deaf before its first line is stored, so only its node can say that it has begun.
+    until("every worker has gone deaf", || {
+        let log = std::fs::read_to_string(scene.cluster.log_of("node-0")).unwrap();
+        jobs.iter()
+            .all(|job| log.contains(&format!("job {job} leaves the CPU that it claims idle")))
+    });
     thread::sleep(Duration::from_secs(10));
 
-    let grown_mib = resident_mib().saturating_sub(before_mib);
+    let grown_mib = resident_mib().max(early_mib).saturating_sub(before_mib);
     assert!(grown_mib <= 2 * 64, "a tenant with 64 MiB made its node grow by {grown_mib} MiB");
 }

@@ -60,6 +60,7 @@ impl Thief {
             checkpoint_every: None,
             recovery: None,
             has_remote_inputs: false,
+            cpus: 1,
             publishes: false,
         };
         let (id, tenant) = (scene.bystander, TenantId::default());

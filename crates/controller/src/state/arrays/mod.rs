@@ -10,7 +10,6 @@ pub(super) use tasks::Tasks;
 
 use super::admission::job_id;
 use super::{JobState, State};
-use crate::clock;
 use crate::records::{Key, Submission, TaskEnd, Terms};
 use std::mem::take;
 use tidewater_model::{Amount, Job, JobId, JobRef, Task};
@@ -84,10 +83,10 @@ impl State {
         tasks.last_serial = serial;
         let of = &self.jobs[&array].submission;
         let mut submission = Submission {
-            job: task_job(&of.job, index, id),
+            job: task_job(&of.job, index, id, self.storage_for_job(of.job.tenant)),
             key: String::new(),
             tenant_name: of.tenant_name.clone(),
-            terms: Terms { label: of.terms.label.clone(), array: None, ..of.terms },
+            terms: Terms { label: of.terms.label.clone(), array: None, origin: None, ..of.terms },
             nodes,
             ..*of
         };
@@ -105,7 +104,9 @@ impl State {
         for (id, Task { array, index }) in Vec::from_iter(tasks) {
             let array = self.jobs.get_mut(&array)?;
             array.tasks.as_mut()?.running.insert(index, id);
-            self.job_mut(id).submission.job = task_job(&array.submission.job, index, id);
+            let (array, task) =
+                (array.submission.job.clone(), &mut self.job_mut(id).submission.job);
+            *task = task_job(&array, index, id, task.storage_bytes);
         }
         Some(())
     }
@@ -125,6 +126,7 @@ impl State {
                 });
             }
             self.job_mut(array).account.meter += meter;
+            self.job_mut(array).account.times += account.times;
             self.writes.put(Key::Account(array), &self.jobs[&array].account);
             let output =
                 (history.start.map_or(0, |it| it.output_offset), self.jobs[&array].output_bytes());
@@ -141,7 +143,7 @@ impl State {
     pub(super) fn cancel_queued_task(&mut self, array: JobId, index: u32) {
         if !self.jobs[&array].is_stopped() && self.tasks_mut(array).end_of(index).is_none() {
             let (started_at, meter, undelivered, output) = Default::default();
-            let (outcome, ended_at) = (Outcome::Cancelled, clock::unix_s());
+            let (outcome, ended_at) = (Outcome::Cancelled, self.clock.unix_s());
             self.end_task(
                 array,
                 index,
@@ -190,9 +192,9 @@ impl State {
     }
 }
 
-fn task_job(array: &Job, index: u32, id: JobId) -> Job {
+fn task_job(array: &Job, index: u32, id: JobId, storage_bytes: Option<u64>) -> Job {
     let (task, seed) = (Some(Task { array: array.id, index }), task_seed(&array.seed, index));
-    Job { id, task, seed, ..array.clone() }
+    Job { id, task, seed, storage_bytes, ..array.clone() }
 }
 
 fn task_seed(seed: &[u8; 32], index: u32) -> [u8; 32] {

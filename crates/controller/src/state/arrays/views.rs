@@ -43,6 +43,7 @@ impl State {
             array.memory_bytes = array.memory_bytes.saturating_add(task.memory_bytes);
             array.progress = array.progress.saturating_add(task.progress);
             array.moves += task.moves;
+            array.thread_time.add(task.thread_time);
             array.running_s += task.running_s;
             array.cpu_seconds += task.cpu_seconds;
             array.peak_memory_bytes = array.peak_memory_bytes.max(task.peak_memory_bytes);
@@ -56,7 +57,7 @@ impl State {
         }
         let is_its = |job| self.reference(job).is_some_and(|it| it.job == array.id);
         let reports =
-            self.nodes.values().map(|node| &node.report.jobs).filter(|_| array.threads > 0);
+            self.members.nodes().map(|node| &node.report().jobs).filter(|_| array.threads > 0);
         array.nodes = reports
             .filter(|jobs| jobs.iter().any(|it| it.threads > 0 && is_its(it.job)))
             .count() as u64;
@@ -90,6 +91,7 @@ impl State {
             suspend_requested: whole.suspend_requested && outcome.is_none(),
             progress: 0,
             moves: 0,
+            thread_time: Default::default(),
             undelivered_threads: undelivered.files,
             cut_short_threads: undelivered.output,
             started_at: end.and_then(|it| it.started_at),

@@ -20,7 +20,7 @@ impl State {
     pub(in crate::state) fn send_by_disk(&mut self, key: ThreadKey) {
         let entry = self.directory.entry(key).filter(|it| it.intent.is_none() && !it.restoring);
         let Some(from) = entry.and_then(|it| it.owner).map(|seat| seat.node) else { return };
-        let mut loads = self.nodes[&from].report.jobs.iter();
+        let mut loads = self.members[from].report().jobs.iter();
         if self.memory.detour.is_none()
             && self.may_run_on(key.job)
             && !self.directory.recovers_as_a_whole(key.job)

@@ -47,7 +47,7 @@ impl State {
 
     /// A job that waits for quota may hold the room that the holder of that quota waits for.
     pub(super) fn give_way_to_jobs_without_room(&mut self) {
-        let loads = self.nodes.values().flat_map(|node| &node.report.jobs);
+        let loads = self.members.nodes().flat_map(|node| &node.report().jobs);
         let jobs = (loads.filter(|load| load.wanted_bytes > 0).map(|load| load.job))
             .chain(self.directory.jobs_with_suspended_threads())
             .chain(self.directory.jobs_with_unhoused_threads())
@@ -100,7 +100,7 @@ impl State {
     /// A job that the disks cannot take runs on. Then another gives way, or one is refused.
     pub(super) fn excuse_unsaved_jobs(&mut self) {
         self.memory.too_large_for_disks.retain(|&job| self.directory.tally(job).is_some());
-        let loads = self.nodes.values().flat_map(|node| &node.report.jobs);
+        let loads = self.members.nodes().flat_map(|node| &node.report().jobs);
         let unsaved = loads.filter(|it| it.unsaved_threads > 0 && it.lacks_disk).map(|it| it.job);
         for job in Vec::from_iter(unsaved) {
             if self.is_running(job) && self.need_to_come_back(job).is_some() {
@@ -126,7 +126,7 @@ impl State {
         let mut oldest_first = Vec::from_iter(jobs);
         oldest_first.sort_by_key(|it| it.0);
         for (_, job, need) in oldest_first {
-            if self.ledger.may_come_back(job, need) || self.may_try_without_more(job, need) {
+            if self.ledger.may_come_back(job, need) || self.may_try_without_more(job) {
                 self.bring_back(job);
             }
         }
@@ -136,26 +136,33 @@ impl State {
     }
 
     /// A job that was in no deadlock may have other threads, which would free what it had asked for.
-    fn may_try_without_more(&mut self, job: JobId, need: Amount) -> bool {
-        let asked = self.jobs[&job].history.giving_way.unwrap_or_default();
+    fn may_try_without_more(&mut self, job: JobId) -> bool {
         self.memory.yielded_at.get(&job).is_some_and(|&at| self.now >= at + STARVED_AFTER)
             && self.directory.tally(job).is_some_and(|it| it.living > 1)
             && !self.is_on_its_way_to_disk(job)
             && self.ledger.waiting_for_quota_beside(job).is_empty()
-            && self.ledger.may_come_back(job, need - asked)
+            && self.on_disk(job).is_some_and(|need| self.ledger.may_come_back(job, need))
     }
 
     /// The quota that the job waits for, if it has given way and nothing else keeps it on disk.
     pub(in crate::state) fn need_to_come_back(&self, job: JobId) -> Option<Amount> {
         let history = &self.jobs[&job].history;
         let asked = history.giving_way.filter(|_| !history.is_suspended && self.may_run_on(job))?;
+        let on_disk = self.on_disk(job)?;
+        // Its request may have been granted before it was saved, and is then part of what it has.
+        let has = on_disk + self.ledger.held_by(job);
+        Some(on_disk + history.needs_in_all.map_or(asked, |all| asked.at_most(all - has)))
+    }
+
+    fn on_disk(&self, job: JobId) -> Option<Amount> {
         let tally = self.directory.tally(job)?;
         let threads = tally.suspended + tally.held_suspended.threads;
-        Some(asked + Amount { threads, bytes: self.entries_of(job, tally).on_disk_bytes })
+        Some(Amount { threads, bytes: self.entries_of(job, tally).on_disk_bytes })
     }
 
     fn set_giving_way(&mut self, job: JobId, asked: Option<Amount>) {
-        self.change_history(job, |history| history.giving_way = asked);
+        let in_all = asked.map(|asked| self.ledger.held_by(job) + asked);
+        self.change_history(job, |it| (it.giving_way, it.needs_in_all) = (asked, in_all));
         self.count_job(job, self.directory.tally(job).expect("it is running"));
     }
 }

@@ -1,10 +1,11 @@
 //! Suspends and resumes threads: for their users, and as [`MemoryShares`] decides.
 //!
-//! Invariant: no plan is made from a report that does not show the last plan's orders, unless its node has
-//! fallen silent. Otherwise memory would be freed twice for one request, or be given out twice.
+//! Invariant: every plan counts the orders of the last, whether or not the nodes' reports show them yet.
+//! Otherwise memory would be freed twice for one request, or be given out twice.
 
 mod detour;
 mod giving_way;
+mod peers;
 mod remains;
 mod snapshot;
 mod waits;
@@ -12,7 +13,6 @@ mod waits;
 pub(super) use waits::describe;
 
 use super::State;
-use crate::clock;
 use crate::error::{Error, Result};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -33,8 +33,9 @@ pub(super) struct Memory {
     shares: MemoryShares,
     next_plan: Duration,
     next_review: Duration,
-    /// The nodes that have yet to report on their orders, each with its last sync before those, and the time.
-    ordered: BTreeMap<NodeId, (u64, Duration)>,
+    /// The nodes that have yet to report on their orders.
+    ordered: BTreeMap<NodeId, Orders>,
+    peers: peers::Peers,
     /// Since when requests have been waiting.
     short_since: Option<Duration>,
     hopeless: BTreeSet<(JobId, NodeId)>,
@@ -47,6 +48,16 @@ pub(super) struct Memory {
     /// See [`Snapshot::too_large_for_now`].
     too_large: Vec<(JobId, u64)>,
     detour: Option<detour::Detour>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Orders {
+    /// The node's last sync before them, and the time.
+    last_sync: u64,
+    at: Duration,
+    /// What they will free there, and take.
+    suspending_bytes: u64,
+    resuming_bytes: u64,
 }
 
 impl State {
@@ -72,6 +83,7 @@ impl State {
                 match is_suspended {
                     _ if !self.is_running(job) => {}
                     true => self.suspend_whole(job),
+                    false if self.is_held_on_disk(job) => {}
                     false => self.directory.call_off_suspension(job),
                 }
             }
@@ -104,7 +116,7 @@ impl State {
         if self.now < self.memory.next_plan || self.awaits_memory_reports() {
             return;
         }
-        let began = clock::now();
+        let began = self.clock.now();
         self.ledger.expire(self.now);
         self.follow_detour();
         if self.now >= self.memory.next_review {
@@ -114,6 +126,7 @@ impl State {
             self.give_way_to_jobs_without_room();
             self.give_way_to_jobs_that_could_go_on();
             self.review_orders();
+            self.follow_waits_for_peers();
         }
         self.end_quota_deadlocks();
         let snapshot = self.take_snapshot();
@@ -126,13 +139,13 @@ impl State {
                 plan
             }
             None => {
-                self.memory.shares = MemoryShares::default();
+                self.memory.shares.rest();
                 Plan::default()
             }
         };
         self.ledger.set_earmarks(plan.earmarks);
         self.memory.hopeless = plan.hopeless;
-        self.memory.next_plan = self.now + PERIOD.max((clock::now() - began) * TIME_DIVISOR);
+        self.memory.next_plan = self.now + PERIOD.max((self.clock.now() - began) * TIME_DIVISOR);
     }
 
     pub(super) fn may_run_on(&self, job: JobId) -> bool {
@@ -145,11 +158,12 @@ impl State {
     }
 
     fn awaits_memory_reports(&mut self) -> bool {
-        self.memory.ordered.retain(|id, (last_sync, _)| {
-            let node = self.nodes.get(id).filter(|node| node.member.session.is_some());
-            node.is_some_and(|node| node.report.memory.synced <= *last_sync)
+        self.memory.ordered.retain(|id, orders| {
+            let node = self.members.get(*id).filter(|node| node.member().session.is_some());
+            node.is_some_and(|node| node.report().memory.synced <= orders.last_sync)
         });
-        let awaited = self.memory.ordered.iter().filter(|(_, it)| self.now < it.1 + REPORT_TIMEOUT);
+        let awaited =
+            self.memory.ordered.iter().filter(|(_, it)| self.now < it.at + REPORT_TIMEOUT);
         let awaited = Vec::from_iter(awaited.map(|(id, _)| *id));
         self.poke_to_heartbeat.extend(&awaited);
         !awaited.is_empty()
@@ -158,7 +172,7 @@ impl State {
     /// Suspends the threads that a job on disk has had since it was put there, such as its last children. Lets
     /// others run on if they cannot be saved, since whoever waits for their memory must look elsewhere.
     fn review_orders(&mut self) {
-        let loads = self.nodes.values().flat_map(|node| &node.report.jobs);
+        let loads = self.members.nodes().flat_map(|node| &node.report().jobs);
         let (mut strays, mut stuck) = (BTreeSet::new(), BTreeSet::new());
         for load in loads {
             if self.is_held_on_disk(load.job) {
@@ -173,7 +187,7 @@ impl State {
 
     fn carry_out(&mut self, plan: &Plan, snapshot: &Snapshot) {
         if snapshot.nodes.iter().any(|node| node.suspending_bytes > 0) {
-            self.note_room_being_made();
+            self.members.note_room_being_made(self.now);
         }
         for &(index, count) in &plan.suspend {
             let group = &snapshot.groups[index];
@@ -181,14 +195,15 @@ impl State {
             let threads = self.choose_threads(snapshot, group, count as usize);
             tracing::debug!(job = %group.job, "suspending {count} threads on {}", self.name_of(node));
             self.directory.suspend(group.job, &threads);
-            self.note_orders(node);
+            self.note_orders(node).suspending_bytes +=
+                threads.len() as u64 * (group.each_bytes + group.worker_bytes);
         }
         for (&job, places) in &plan.resume {
             tracing::debug!(%job, "resuming {} threads", places.len());
             self.directory.resume(job, &Vec::from_iter(places.iter().map(|(thread, _)| *thread)));
-            for &(thread, node) in places {
+            for (&(thread, node), it) in places.iter().zip(&snapshot.jobs[&job].suspended) {
                 self.give(ThreadKey { job, thread }, node);
-                self.note_orders(node);
+                self.note_orders(node).resuming_bytes += it.bytes;
             }
         }
         plan.turned_away.iter().for_each(|&job| self.ledger.turn_away(job));
@@ -200,8 +215,8 @@ impl State {
         if let Some(thread) = group.thread {
             return vec![thread];
         }
-        let (node, job) = (&self.nodes[&snapshot.nodes[group.node].id], group.job);
-        let loads = node.report.jobs.iter().filter(|load| load.job == job);
+        let (node, job) = (&self.members[snapshot.nodes[group.node].id], group.job);
+        let loads = node.report().jobs.iter().filter(|load| load.job == job);
         let large = BTreeSet::from_iter(loads.flat_map(|it| &it.notable).map(|it| it.thread));
         let is_free = |entry: &&Entry| {
             entry.owner == node.seat() && !entry.exited && entry.suspension_order().is_none()
@@ -220,8 +235,10 @@ impl State {
         ranked.into_iter().take(count).map(|(.., thread)| thread).collect()
     }
 
-    fn note_orders(&mut self, node: NodeId) {
-        self.memory.ordered.insert(node, (self.nodes[&node].last_sync.unwrap_or(0), self.now));
+    fn note_orders(&mut self, node: NodeId) -> &mut Orders {
         self.poke_to_sync.insert(node);
+        let orders = self.memory.ordered.entry(node).or_default();
+        (orders.last_sync, orders.at) = (self.members[node].last_sync().unwrap_or(0), self.now);
+        orders
     }
 }

@@ -20,10 +20,10 @@ impl State {
         let all = loads.flat_map(|load| load.remains.iter().map(|&it| (load.job, it)));
         let (mut going, others): (Vec<_>, Vec<_>) = all.partition(|it| self.is_held_on_disk(it.0));
         let free_bytes =
-            self.nodes[&id].member.spec.memory_bytes.saturating_sub(report.memory.used_bytes);
+            self.members[id].member().spec.memory_bytes.saturating_sub(report.memory.used_bytes);
         // A job's own thread may be the receiver, which must be in memory together with the mail.
         let unhoused = self.memory.too_large.iter().filter_map(|&(job, bytes)| {
-            (self.nodes[&id].is_usable() && others.iter().all(|it| it.0 != job)).then_some(bytes)
+            (self.members[id].is_usable() && others.iter().all(|it| it.0 != job)).then_some(bytes)
         });
         let wants = report.memory.shortages.iter().map(|it| it.bytes).chain(unhoused);
         let lacks = wants.filter_map(|bytes| bytes.checked_sub(free_bytes));
@@ -36,11 +36,11 @@ impl State {
         let would_do =
             others.iter().fold(lack_bytes, |lack, it| lack.saturating_sub(takes(&it.1))) == 0;
         let calm = self
-            .nodes
-            .values()
-            .filter(|it| it.member.id != id && it.report.memory.shortages.is_empty());
+            .members
+            .nodes()
+            .filter(|it| it.id() != id && it.report().memory.shortages.is_empty());
         let mut rooms = Vec::from_iter(calm.map(|it| {
-            (it, it.member.spec.memory_bytes.saturating_sub(it.report.memory.used_bytes))
+            (it, it.member().spec.memory_bytes.saturating_sub(it.report().memory.used_bytes))
         }));
         for (job, it) in others {
             let room = rooms

@@ -20,7 +20,7 @@ const IDLE_CPUS: f64 = 0.05;
 impl State {
     /// `None` if nothing waits for memory, or if a new leader does not yet know who has it.
     pub(super) fn take_snapshot(&mut self) -> Option<Snapshot> {
-        let is_short = self.nodes.values().any(|node| !node.report.memory.shortages.is_empty())
+        let is_short = self.members.nodes().any(|node| !node.report().memory.shortages.is_empty())
             || self.ledger.waiting_submissions().next().is_some();
         let short_since = is_short.then(|| self.memory.short_since.unwrap_or(self.now));
         self.memory.short_since = short_since;
@@ -31,14 +31,14 @@ impl State {
             Vec::from_iter(on_disk.filter(|&it| self.may_run_on(it) && !self.is_held_on_disk(it)));
         let mut unplaced = self.waiting_jobs();
         unplaced.retain(|(_, job)| self.jobs[job].lacks_room && !self.is_held_on_disk(*job));
-        let is_stranded = self.nodes.values().any(|node| self.strands_threads(node));
+        let is_stranded = self.members.nodes().any(|node| node.strands_threads(self.now));
         if !is_short
             && !is_stranded
             && on_disk.is_empty()
             && unhoused.is_empty()
             && unplaced.is_empty()
             || !self.ledger.have_all_reported()
-            || self.now < self.gather_until
+            || self.members.is_gathering(self.now)
         {
             return None;
         }
@@ -52,11 +52,12 @@ impl State {
             now_s: self.uptime.as_secs_f64(),
             pool_bytes,
             free_bytes: (pool_bytes + releasable_bytes) as i64 - self.ledger.taken_bytes() as i64,
-            is_any_away: self.is_any_cut_off || self.nodes.values().any(|it| it.member.is_away()),
+            is_any_away: self.members.is_any_cut_off()
+                || self.members.nodes().any(|it| it.member().is_away()),
             ..Snapshot::default()
         };
         let mut quota_bytes = BTreeMap::new();
-        for node in self.nodes.values().filter(|node| node.member.session.is_some()) {
+        for node in self.members.nodes().filter(|node| node.member().session.is_some()) {
             self.add_node(&mut snapshot, node, &mut quota_bytes);
             snapshot.free_bytes += self.just_suspended_bytes(node) as i64;
         }
@@ -75,7 +76,7 @@ impl State {
         unhoused.into_iter().for_each(|job| self.job_in(&mut snapshot, job).is_unhoused = true);
         on_disk.into_iter().for_each(|job| self.add_suspended(&mut snapshot, job));
         let strands = Vec::from_iter(
-            snapshot.nodes.iter().map(|it| self.strands_threads(&self.nodes[&it.id])),
+            snapshot.nodes.iter().map(|it| self.members[it.id].strands_threads(self.now)),
         );
         let Snapshot { nodes, jobs, groups, .. } = &mut snapshot;
         for (index, group) in groups.iter().enumerate().filter(|(_, it)| strands[it.node]) {
@@ -87,11 +88,11 @@ impl State {
         {
             let is_unfit = |node: &Node| {
                 !self.could_run(node, id)
-                    || self.is_kept_from(node.member.id, id, !job.suspended.is_empty())
-                    || node.report.unfit_for.iter().any(|(it, _)| *it == id)
+                    || self.is_kept_from(node.id(), id, !job.suspended.is_empty())
+                    || node.report().unfit_for.iter().any(|(it, _)| *it == id)
             };
             job.unfit =
-                (0..nodes.len()).filter(|&at| is_unfit(&self.nodes[&nodes[at].id])).collect();
+                (0..nodes.len()).filter(|&at| is_unfit(&self.members[nodes[at].id])).collect();
         }
         Some(snapshot)
     }
@@ -109,7 +110,7 @@ impl State {
             let tally = self.directory.tally(job);
             let tally = tally.filter(|it| it.suspending + it.suspended + it.resuming > 0)?;
             let birth_bytes = self.jobs.get(&job)?.submission.job.birth_bytes;
-            let load = node.report.jobs.iter().find(|load| load.job == job);
+            let load = node.report().jobs.iter().find(|load| load.job == job);
             let held_bytes =
                 load.map_or(0, |it| it.memory_bytes.saturating_sub(it.threads * birth_bytes));
             let in_transit_bytes = usage[Class::InTransit].bytes;
@@ -117,7 +118,7 @@ impl State {
             // The sync that ends a suspension also says that its memory is in transit.
             Some(if tally.suspending > 0 { bytes } else { bytes.min(in_transit_bytes) })
         };
-        if node.reports == 0 { 0 } else { leased.into_iter().filter_map(gone_bytes).sum() }
+        if node.reports() == 0 { 0 } else { leased.into_iter().filter_map(gone_bytes).sum() }
     }
 
     /// Whether a checkpoint of these threads can come. A cut needs every rank.
@@ -133,22 +134,26 @@ impl State {
         quota_bytes: &mut BTreeMap<TenantId, u64>,
     ) {
         let (id, memory_bytes, at) =
-            (node.member.id, node.member.spec.memory_bytes, snapshot.nodes.len());
-        let is_heard = node.reports > 0 && !self.memory.ordered.contains_key(&id);
+            (node.id(), node.member().spec.memory_bytes, snapshot.nodes.len());
+        let is_heard = node.reports() > 0 && !self.memory.ordered.contains_key(&id);
+        // A claim keeps to the room that a slow node is making for it, until that node's lease ends.
+        let orders = self.memory.ordered.get(&id).copied().unwrap_or_default();
+        let is_known = is_heard || orders.suspending_bytes > 0;
+        let used_bytes = node.report().memory.used_bytes + orders.resuming_bytes;
         snapshot.nodes.push(memory::Node {
             id,
             memory_bytes,
-            free_bytes: memory_bytes as i64 - node.report.memory.used_bytes as i64,
-            suspending_bytes: 0,
-            is_open: node.is_usable() && is_heard && !self.shunned.contains_key(&id),
-            has_orders: node.last_ordered >= node.heard_at,
+            free_bytes: memory_bytes as i64 - used_bytes as i64,
+            suspending_bytes: orders.suspending_bytes,
+            is_open: node.is_usable() && is_known && !self.members.is_unreachable(id),
+            has_orders: node.has_orders(),
         });
-        snapshot.cpus += f64::from(node.is_usable()) * node.member.spec.cpus;
+        snapshot.cpus += f64::from(node.is_usable()) * node.member().spec.cpus;
         // A node's own reserve covers its first workers.
-        let loads = || node.report.jobs.iter().filter(|it| it.threads > 0);
+        let loads = || node.report().jobs.iter().filter(|it| it.threads > 0);
         let charged_bytes: u64 =
-            node.report.jobs.iter().map(|it| it.memory_bytes + it.mail_room_bytes).sum();
-        let overhead_bytes = node.report.memory.used_bytes.saturating_sub(charged_bytes);
+            node.report().jobs.iter().map(|it| it.memory_bytes + it.mail_room_bytes).sum();
+        let overhead_bytes = node.report().memory.used_bytes.saturating_sub(charged_bytes);
         let workers = loads().filter(|it| it.memory_bytes > 0).count() as u64;
         let worker_bytes = (overhead_bytes / workers.max(1)).min(WORKER_BYTES);
         for load in loads().filter(|it| self.is_running(it.job)) {
@@ -157,7 +162,8 @@ impl State {
             let each_bytes = u64::from(has_started) * worker_bytes / load.threads;
             self.add_load(snapshot, at, load, each_bytes, is_heard && has_started);
         }
-        for &shortage in node.report.memory.shortages.iter().filter(|it| self.is_running(it.job)) {
+        for &shortage in node.report().memory.shortages.iter().filter(|it| self.is_running(it.job))
+        {
             let job = self.job_in(snapshot, shortage.job);
             let left_bytes = quota_bytes.entry(job.tenant).or_insert_with(|| {
                 (self.ledger.left(job.tenant) + self.ledger.usage(Some(job.tenant))[Class::Spare])
@@ -193,6 +199,7 @@ impl State {
         let is_idle = load.activity.runnable < IDLE_CPUS && load.restoring_threads == 0;
         job.is_idle &= is_idle;
         job.runnable += load.activity.runnable;
+        job.used_cpus += load.activity.cpus;
         job.is_suspending |= load.suspending.threads > 0;
         if !is_heard {
             return;
@@ -238,6 +245,7 @@ impl State {
             is_coupled: self.directory.recovers_as_a_whole(id),
             may_suspend: self.may_run_on(id),
             is_idle: true,
+            awaits_peers: self.memory.peers.are_awaited_by(id),
             submitted_at_s: self.jobs[&id].submission.submitted_at,
             ..self.blank_job(self.jobs[&id].submission.job.tenant)
         })

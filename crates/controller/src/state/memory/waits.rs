@@ -31,13 +31,13 @@ impl State {
 
     /// `is_cramped`: a thread of the job waits because its node is full.
     pub(in crate::state) fn awaited_memory(&self, job: JobId, is_cramped: bool) -> Option<String> {
-        if is_cramped && let Some((_, cut)) = self.unreached_nodes().pop_first() {
+        if is_cramped && let Some((_, cut)) = self.members.unreached_nodes().pop_first() {
             return Some(format!("a request for memory finds no room while {cut}"));
         }
         let awaited = self.ledger.awaited(job, self.now);
         let may_need_node = is_cramped || awaited == Some(Awaited::Nodes);
-        if let Some(away) = self.nodes.values().find(|it| may_need_node && it.member.is_away()) {
-            let (name, draining) = (&away.member.spec.name, away.member.draining);
+        if let Some(away) = self.members.nodes().find(|it| may_need_node && it.member().is_away()) {
+            let (name, draining) = (&away.member().spec.name, away.member().draining);
             return Some(format!(
                 "a request for memory finds no room while {name} is {}; it goes on when room is made \
                  or that node is back, and no longer counts on it after `tidewater forget {name}` \

@@ -6,7 +6,6 @@
 mod snapshot;
 
 use super::{Scope, State};
-use crate::clock;
 use crate::records::{Start, Submission};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -65,8 +64,14 @@ impl State {
     /// Call it after any change that may let the job start, or keep it from starting.
     pub(super) fn review_readiness(&mut self, id: JobId) {
         let is_startable = self.jobs[&id].startable() > 0;
-        if is_startable {
-            self.list_if_overdue(id);
+        if self.jobs[&id].history.is_queued
+            && self.jobs[&id].history.after.is_empty()
+            && !self.jobs[&id].is_stopped()
+        {
+            self.list_inputs(id);
+            if self.lacks_earlier_files(id) {
+                self.begin_file_work(id, super::FileWork::Gather);
+            }
         }
         let is_ready = is_startable && self.wait_for_stores(id).is_none();
         let job = &self.jobs[&id];
@@ -87,18 +92,22 @@ impl State {
     }
 
     pub(super) fn run_queue(&mut self) {
-        let due = self.queue.next_pass.max(self.queue.rested_at).max(self.gather_until);
-        if self.queue.ready.is_empty() || self.now < due || self.planner.get().is_none() {
+        let due = self.queue.next_pass.max(self.queue.rested_at);
+        if self.queue.ready.is_empty()
+            || self.now < due
+            || self.members.is_gathering(self.now)
+            || self.planner.get().is_none()
+        {
             return;
         }
-        let began = clock::now();
+        let began = self.clock.now();
         let (snapshot, set_aside) = self.queue_snapshot();
         let plan = snapshot.plan(MOST_STARTS);
         self.queue.waits.extend(set_aside);
         if let Some(job) = plan.held_for {
             self.queue.holds.entry(job).or_default().keep(self.now, self.last_ids.serial);
         }
-        let planned = clock::now();
+        let planned = self.clock.now();
         self.queue.rested_at = self.now + PERIOD.min((planned - began) * TIME_DIVISOR);
         self.queue.next_pass = self.now + PERIOD;
         self.queue.waits.extend(plan.waits.iter().copied());
@@ -110,7 +119,7 @@ impl State {
             if !stuck.contains(&tenant) && !self.try_to_start(id) {
                 self.queue.waits.remove(&id);
                 stuck.insert(tenant);
-            } else if clock::now() >= planned + SLICE {
+            } else if self.clock.now() >= planned + SLICE {
                 break;
             }
         }
@@ -177,7 +186,8 @@ impl State {
 
     fn start_queued(&mut self, id: JobId, task: Option<(u32, JobId)>) {
         let output_offset = self.jobs[&id].output_bytes();
-        let start = Some(Start { at: clock::unix_s(), serial: self.next_serial(), output_offset });
+        let start =
+            Some(Start { at: self.clock.unix_s(), serial: self.next_serial(), output_offset });
         if self.jobs[&id].history.start.is_none() {
             self.change_history(id, |history| history.start = start);
         }

@@ -20,12 +20,12 @@ const LEAST_CPUS: f64 = 1.0 / 16.0;
 impl State {
     /// Also returns the jobs that it has set aside, because they would not fit even alone.
     pub(super) fn queue_snapshot(&self) -> (Snapshot, Vec<(JobId, Wait)>) {
-        let usable = self.nodes.values().filter(|node| node.is_usable());
+        let usable = self.members.nodes().filter(|node| node.is_usable());
         let (pool_bytes, sizes) = (self.ledger.pool_bytes(), self.node_sizes(Node::is_usable));
         let mut snapshot = Snapshot {
             pool_bytes,
             free_bytes: self.ledger.soon_free_bytes(),
-            cpus: usable.map(|node| node.member.spec.cpus.ceil()).sum(),
+            cpus: usable.map(|node| node.member().spec.cpus.ceil()).sum(),
             ..Snapshot::default()
         };
         let (loads, mut short_arrays) = (self.loads(|_| true), BTreeSet::new());
@@ -157,10 +157,11 @@ fn expected_size(array: &JobState, tenant: &Tenant) -> Amount {
 
 /// Until it is reported, a task counts for the part of that time which recent ones would have spent computing.
 fn expected_cpus(array: &JobState) -> f64 {
-    let ranks = array.submission.job.spec.ranks as f64;
+    let spec = &array.submission.job.spec;
+    let (ranks, most) = (spec.ranks as f64, spec.ranks as f64 * f64::from(spec.cpus));
     let recent = array.tasks.as_ref().and_then(|tasks| tasks.recent_cpu);
-    recent.map_or(ranks, |cpu| {
-        cpu.div_duration_f64(REPORTED_AFTER).clamp(ranks * SHORT_TASK_CPUS, ranks)
+    recent.map_or(most, |cpu| {
+        cpu.div_duration_f64(REPORTED_AFTER).clamp(ranks * SHORT_TASK_CPUS, most)
     })
 }
 

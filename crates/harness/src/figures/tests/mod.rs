@@ -1,5 +1,6 @@
 //! Each test spoils one thing in a run whose figures are known by hand.
 
+mod lost;
 mod net;
 
 use super::*;
@@ -222,6 +223,31 @@ fn an_uneven_spread_has_not_regrown() {
     let mut trace = run();
     place(&mut trace, 95.0..99.0, [13, 10, 10, 10, 10, 9, 9, 9]);
     assert_near(Figures::of(&trace).spike.regrow_s, 9.0);
+}
+
+/// `run`, with one more thread of this size on the first node.
+fn regrowth_beside(bytes: u64, threads: [u64; 8]) -> Option<f64> {
+    let mut trace = run();
+    place(&mut trace, 95.0..121.0, threads);
+    trace.before.push(PlacedThread { tenant: BORROWER, node: 0, bytes });
+    for view in &mut trace.views {
+        let load = view.nodes[0].loads.get_mut(&BORROWER).unwrap();
+        (load.threads, load.bytes) = (load.threads + 1, load.bytes + bytes);
+        view.threads[BORROWER] += 1;
+    }
+    Figures::of(&trace).spike.regrow_s
+}
+
+#[test]
+fn a_thread_too_large_for_any_even_part_is_left_out_and_no_other_is() {
+    assert_near(regrowth_beside(2000 * MB, [10; 8]), 5.0);
+    // Its machine must still have its part of the rest, no more and no less.
+    assert_eq!(regrowth_beside(2000 * MB, [13, 10, 10, 10, 10, 9, 9, 9]), None);
+    assert_eq!(regrowth_beside(2000 * MB, [7, 11, 11, 11, 10, 10, 10, 10]), None);
+    assert_eq!(regrowth_beside(2000 * MB, [0, 12, 12, 12, 11, 11, 11, 11]), None);
+    assert_eq!(regrowth_beside(2000 * MB, [10, 13, 10, 10, 10, 9, 9, 9]), None);
+    // An even part is 575 MB here, so this one counts.
+    assert_eq!(regrowth_beside(600 * MB, [10; 8]), None);
 }
 
 #[test]

@@ -74,23 +74,21 @@ async fn copy_checkpoint(
     writer.flush().await?;
     let head = reader.recv::<Option<Head>>().await?.context(UNREADABLE)?;
     let mut spool = Spool::new(node, flow.tenant);
-    spool.take(Deposit::Begin(key, save), &[]).await;
+    spool.take(Deposit::Begin(key, save)).await;
     let mut has_parts = !head.is_whole();
     let record = if has_parts { Bytes::new() } else { head.record };
     while has_parts {
         let part = reader.recv::<Option<Bytes>>().await?.context(UNREADABLE)?;
         has_parts = !part.is_empty();
-        spool.take(Deposit::Part(part), &[]).await;
+        spool.take(Deposit::Part(part)).await;
     }
     for pages in head.present.chunks(CHUNK_BYTES) {
         ensure!(reader.recv::<bool>().await?, UNREADABLE);
         read_pages(&mut reader, &pages, spool.add(Deposit::Pages(pages.clone())).await).await?;
     }
     writer.finish().await?;
-    spool
-        .take(Deposit::Finish { record, present: head.present, log_from: save.log_from }, &[])
-        .await;
-    spool.take(Deposit::Commit(node.controllers.seen()), &[]).await;
+    spool.take(Deposit::Finish { record, present: head.present, log_from: save.log_from }).await;
+    spool.take(Deposit::Commit(node.controllers.seen())).await;
     Ok(spool.commit(None).await.into_iter().try_for_each(|(_, answer)| answer)?)
 }
 

@@ -8,7 +8,7 @@ use crate::hosting::workers::Running;
 use crate::replicas::holder;
 use crate::session::Session;
 use crate::transfers::errand::Tracker;
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -26,6 +26,8 @@ const SLOWEST_BYTES_PER_S: f64 = (256 << 10) as f64;
 /// An append of more than `SMALL_BYTES` waits while `WINDOW_BYTES` are on their way to its holders.
 const SMALL_BYTES: usize = 4 << 10;
 const WINDOW_BYTES: usize = 2 << 20;
+/// Batches that have a holder in common share a call to it, and so a sync, up to this size.
+const SHARED_CALL_BYTES: usize = 32 << 10;
 
 /// The appends for each set of holders that has any.
 pub type Queues = BTreeMap<Vec<Holder>, Queue>;
@@ -45,6 +47,30 @@ impl Queue {
             may_go
         };
         self.waiting.extract_if(.., may_go).collect()
+    }
+}
+
+/// What is sent to holders at one moment.
+#[derive(Default)]
+struct Calls {
+    all: Vec<(Holder, Vec<(ThreadKey, Append)>)>,
+    /// The last one to each holder, and its bytes.
+    last: BTreeMap<Holder, (usize, usize)>,
+}
+
+impl Calls {
+    /// Returns which call has the appends, and where in it they begin.
+    fn add(&mut self, holder: Holder, batch: &[(ThreadKey, Ticket, Append)]) -> (usize, usize) {
+        let more: usize = batch.iter().map(|(.., append)| append.bytes.len()).sum();
+        let shared = self.last.get(&holder).filter(|it| it.1 + more <= SHARED_CALL_BYTES);
+        let (call, bytes) = shared.copied().unwrap_or_else(|| {
+            self.all.push((holder, Vec::new()));
+            (self.all.len() - 1, 0)
+        });
+        self.last.insert(holder, (call, bytes + more));
+        let appends = &mut self.all[call].1;
+        appends.extend(batch.iter().map(|(key, _, append)| (*key, append.clone())));
+        (call, appends.len() - batch.len())
     }
 }
 
@@ -89,25 +115,28 @@ impl Session {
         });
         let sent_bytes: usize = queues.values().map(|queue| queue.sent_bytes).sum();
         let timeout = TIMEOUT + Duration::from_secs_f64(sent_bytes as f64 / SLOWEST_BYTES_PER_S);
-        for (queue, batch) in batches {
-            let (node, handle, holders) =
-                (self.node.clone(), self.handle.clone(), self.addresses(&queue));
+        let mut calls = Calls::default();
+        let batches = Vec::from_iter(batches.into_iter().map(|(holders, batch)| {
+            let places = Vec::from_iter(holders.iter().map(|&holder| calls.add(holder, &batch)));
+            (holders, batch, places)
+        }));
+        let call = |(holder, appends)| {
+            let (node, (_, address)) = (self.node.clone(), self.addresses(&[holder]).remove(0));
+            async move { send(&node, holder, address.as_deref(), appends, timeout).await }
+        };
+        let calls = Vec::from_iter(calls.all.into_iter().map(|it| call(it).map(Arc::new).shared()));
+        for (holders, batch, places) in batches {
+            // Each batch waits only for its own holders.
+            let answers = join_all(places.iter().map(|&(call, _)| calls[call].clone()));
+            let handle = self.handle.clone();
             tokio::spawn(async move {
-                let appends: Vec<_> =
-                    batch.iter().map(|(key, _, append)| (*key, append.clone())).collect();
-                let calls = holders.iter().map(|(holder, address)| {
-                    send(&node, *holder, address.as_deref(), appends.clone(), timeout)
-                });
-                let answers = join_all(calls).await;
+                let answers = answers.await;
                 handle.post(move |session| {
                     for (at, (key, ticket, append)) in batch.into_iter().enumerate() {
-                        let queue = session.saves.appends.get_mut(&queue).expect("it has sent");
+                        let queue = session.saves.appends.get_mut(&holders).expect("it has sent");
                         queue.sent_bytes -= append.bytes.len();
-                        let answers = holders
-                            .iter()
-                            .zip(&answers)
-                            .map(|((holder, _), answers)| (*holder, answers.get(at)));
-                        session.on_appended(key, &ticket, answers);
+                        let own = answers.iter().zip(&places).map(|(all, it)| all.get(it.1 + at));
+                        session.on_appended(key, &ticket, holders.iter().copied().zip(own));
                     }
                 });
             });
@@ -184,15 +213,30 @@ async fn send(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use tidewater_model::{Epoch, JobId, ThreadId};
+    use tidewater_model::{Epoch, JobId, NodeId, ThreadId};
+
+    fn append(len: usize) -> (ThreadKey, Ticket, Append) {
+        let (epoch, bytes) = (Epoch(2), vec![0; len].into());
+        let append = Append { epoch, lineage: epoch, since_birth: true, from: 0, bytes };
+        (ThreadKey { job: JobId(1), thread: ThreadId(0) }, Ticket(Weak::new()), append)
+    }
+
+    #[test]
+    fn small_batches_share_a_call_to_a_common_holder_and_each_finds_its_own_answers() {
+        let holder = |node| Holder { node: NodeId(node), disk: 1, boot: 1 };
+        let (mut calls, batches) =
+            (Calls::default(), [(0, vec![1, 2]), (1, vec![3]), (0, vec![4]), (0, vec![1 << 20])]);
+        for (node, lengths) in batches {
+            let batch = Vec::from_iter(lengths.iter().copied().map(append));
+            let (call, first) = calls.add(holder(node), &batch);
+            let sent = calls.all[call].1[first..].iter().map(|(_, it)| it.bytes.len());
+            assert_eq!((calls.all[call].0, Vec::from_iter(sent)), (holder(node), lengths));
+        }
+        assert_eq!(Vec::from_iter(calls.all.iter().map(|it| it.1.len())), [3, 1, 1]);
+    }
 
     #[test]
     fn large_appends_take_turns_and_small_ones_pass_them() {
-        let append = |len| {
-            let (epoch, bytes) = (Epoch(2), vec![0; len].into());
-            let append = Append { epoch, lineage: epoch, since_birth: true, from: 0, bytes };
-            (ThreadKey { job: JobId(1), thread: ThreadId(0) }, Ticket(Weak::new()), append)
-        };
         let lengths = [WINDOW_BYTES, WINDOW_BYTES, 9];
         let mut queue = Queue { waiting: lengths.map(append).into(), sent_bytes: 0 };
         let sent = Vec::from_iter(queue.take_batch().iter().map(|(.., it)| it.bytes.len()));

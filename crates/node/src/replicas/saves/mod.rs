@@ -4,6 +4,7 @@
 //! background, a few at a time, and give way to moves, until a thread comes to wait for one.
 
 mod abort;
+mod ahead;
 mod append;
 mod billets;
 mod buffer;
@@ -11,9 +12,12 @@ mod gathering;
 mod line;
 mod placement;
 mod rest;
+mod stillness;
+mod timing;
 mod write;
 
 pub use billets::Billets;
+pub use stillness::Stillness;
 
 use crate::cpu::spending::Work;
 use crate::hosting::resident::{LocalCopy, Resident};
@@ -22,9 +26,8 @@ use crate::transfers::errand::Kind;
 use line::Line;
 use rest::Rest;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::LazyLock;
 use std::time::{Duration, Instant};
-use tidewater_model::{NodeId, TenantId, ThreadKey};
+use tidewater_model::{JobId, NodeId, TenantId, ThreadKey};
 use tidewater_protocol::chain::Stamp;
 use tidewater_protocol::checkpoint_interval::checkpoint_interval;
 use tidewater_protocol::durability::{Next, Safe};
@@ -44,8 +47,6 @@ const BATCH_THREADS: usize = 64;
 const BATCH_BYTES: u64 = 32 << 20;
 /// How far down the queue to look for threads with the same holders.
 const LOOK_AHEAD: usize = 256;
-/// Timed checkpoints come due in steps, and so share their streams, buffers, kernel threads and syncs.
-const STEPS_IN_A_PERIOD: u32 = 32;
 const LONG_WAIT: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(100);
 /// How long a holder that has failed us is passed over, though the controller thinks it well.
@@ -70,17 +71,20 @@ pub struct Schedule {
     wanted: Option<bool>,
     awaited_since: Option<Instant>,
     queued: [bool; 2],
-    /// When the last confirmed checkpoint was captured, or the thread was born.
+    /// When the last confirmed checkpoint was captured or [found current](stillness), or the thread was born.
     last: Option<Instant>,
+    /// That checkpoint was captured from this very copy.
+    is_saved_here: bool,
     /// When the thread was last started after a loss, and how long ago that was at `begin`.
     restored: Option<(Instant, Duration)>,
-    /// The part of the period that it waits, so that threads born together spread out.
-    patience: f64,
+    /// Says how much of the period it waits.
+    draw: u64,
     captured: Option<Captured>,
     /// One has been tried since the thread came here, so a move may go ahead of the next.
     tried: bool,
     /// A holder could not build on its last checkpoint.
     in_full: bool,
+    ahead: ahead::History,
     /// Hurries the batch that it was last in.
     hurry: Hurry,
     /// The thread has just landed, and its checkpoint should come here too. Its holders are not known yet.
@@ -104,7 +108,7 @@ struct Captured {
 impl Schedule {
     pub fn begin(&mut self, age: Duration) {
         self.last = Instant::now().checked_sub(age);
-        self.patience = rand::random_range(0.7 + 1.0 / f64::from(STEPS_IN_A_PERIOD)..1.0);
+        self.draw = rand::random();
         self.note_restore(self.since_restore());
     }
 
@@ -116,13 +120,11 @@ impl Schedule {
         self.restored.map(|(at, _)| at.elapsed())
     }
 
-    fn due(&self, period: Duration) -> Option<Instant> {
+    fn due(&self, period: Duration, job: JobId, is_in_cuts: bool) -> Option<Instant> {
         let interval = checkpoint_interval(period, self.restored.map(|(_, ago)| ago));
-        let due = self.last?.checked_add(interval.mul_f64(self.patience))?;
-        // Only the steps' distance from one another matters.
-        static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
-        let step_ns = (interval / STEPS_IN_A_PERIOD).as_nanos().max(1);
-        Some(due - Duration::from_nanos(((due - *ORIGIN).as_nanos() % step_ns) as u64))
+        // The first of its ranks to come due has them all saved, so they must not each have a draw.
+        let draw = if is_in_cuts { job.0 } else { self.draw };
+        timing::STEPS.due(self.last?, interval, job, draw)
     }
 
     pub fn age(&self) -> Option<Duration> {
@@ -258,9 +260,17 @@ impl Session {
                 copy.saving.want(member.job.is_urgent);
             }
         }
-        let due = period.and_then(|period| copy.saving.due(period));
+        let is_in_cuts = thread.entry.as_ref().and_then(Entry::member_in_cuts).is_some();
+        let due = period.and_then(|period| copy.saving.due(period, key.job, is_in_cuts));
         match due.filter(|_| copy.wishes.exit.is_none()) {
-            Some(due) if due <= now => copy.saving.want(false),
+            Some(due) if due <= now => {
+                if !is_in_cuts && self.is_checkpoint_current(key, now) {
+                    self.thread(key).copy.saving.begin(Duration::ZERO);
+                    self.stir(key);
+                } else {
+                    self.thread(key).copy.saving.want(false);
+                }
+            }
             Some(due) if copy.saving.wanted.is_none() => self.stir_at(key, due),
             _ => {}
         }
@@ -446,6 +456,7 @@ impl Session {
         let copy = &mut self.thread(key).copy;
         let Captured { at, exited, .. } = copy.saving.captured.take().expect("it has been written");
         copy.saving.begin(at.elapsed());
+        copy.saving.is_saved_here = true;
         (copy.saving.tried, copy.saving.in_full, copy.wishes.exit_saved) = (true, false, exited);
         let extents = &mut copy.wishes.extents;
         extents.surplus.append(&mut extents.withheld);

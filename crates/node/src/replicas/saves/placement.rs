@@ -17,17 +17,11 @@ impl Session {
         holders
     }
 
-    fn best_holders(&mut self, key: ThreadKey, now: Instant) -> Option<Vec<Holder>> {
+    pub(super) fn best_holders(&mut self, key: ThreadKey, now: Instant) -> Option<Vec<Holder>> {
         self.saves.shunned.retain(|_, until| *until > now);
         let billet = self.billet(key, now);
         let (current, retreat) =
             (self.threads[&key].copy.keeper.holders(), &self.jobs[&key.job].retreat);
-        // Many nodes may retreat to one, whose disk their copies would fill.
-        let has_room = |node: &NodeId| {
-            !self.saves.crowded_disks.contains(node) || current.iter().any(|it| it.node == *node)
-        };
-        let billet = billet.filter(has_room);
-        let retreat = &Vec::from_iter(retreat.iter().copied().filter(|it| has_room(&it.0)));
         let choose = |usable: &dyn Fn(NodeId) -> bool| {
             self.roster.choose(key, self.seat.node, current, billet, retreat, usable)
         };
@@ -35,7 +29,15 @@ impl Session {
         let is_well = |node| {
             self.roster.get(node).is_none_or(|it| !self.saves.shunned.contains_key(&as_holder(it)))
         };
-        choose(&|node| is_well(node) && !too_full.contains(&node))
+        let will_do = |node| is_well(node) && !too_full.contains(&node);
+        let has_room = |node| {
+            !self.saves.crowded_disks.contains(&node)
+                || self.threads[&key].copy.warm_nodes().any(|it| it == node)
+        };
+        // Even disks are not worth two copies in one rack, or one on a draining node.
+        choose(&|node| will_do(node) && has_room(node))
+            .filter(|holders| !self.roster.could_improve(holders))
+            .or_else(|| choose(&will_do))
             .or_else(|| choose(&is_well))
             .or_else(|| choose(&|_| true))
     }

@@ -1,31 +1,27 @@
 //! Writes a batch of checkpoints to the same holders.
 //!
 //! A thread is stopped only while its changed pages are copied into a buffer. If they are many,
-//! most are written first, while it runs.
+//! most are written [ahead], while it runs.
 
 use super::abort::Streams;
+use super::ahead::{self, Plan};
 use super::buffer::Buffer;
 use crate::replicas::holder;
 use crate::replicas::spool::Spool;
-use crate::transfers::buffers::chunk_buffer;
+use crate::transfers::buffers::{self, chunk_buffer};
 use crate::transfers::errand::{CHUNK_BYTES, CalledOff, Errand};
 use crate::transfers::streams::{Committed, Deposit, Opening, write_pages};
 use crate::{Node, session::Session};
 use std::io;
 use std::sync::Arc;
-use tidewater_model::{NodeId, PageSet, ThreadKey};
+use tidewater_model::{NodeId, PAGE_BYTES, PageSet, ThreadKey};
 use tidewater_protocol::chain::{Refusal, Save, Stamp};
 use tidewater_protocol::entry::Holder;
 use tidewater_protocol::precopy::Precopy;
 use tidewater_protocol::wire::worker::Purpose;
 use tidewater_sabotage::{Bug, Step, planted, reach};
 use tidewater_transport::{BulkReader, BulkWriter, Flow, Hurry};
-
-/// No more than this is worth writing ahead of the pause.
-const ENOUGH_BYTES: u64 = 16 << 20;
-/// Copying this much into a buffer takes a few hundredths of a second. That costs a thread which
-/// rewrites its memory less than the faults that each pass of pre-copying would cause it.
-const SHORT_PAUSE_BYTES: u64 = 256 << 20;
+use tidewater_worker::host::Scan;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fate {
@@ -51,7 +47,6 @@ impl Outcome {
     }
 }
 
-#[expect(clippy::large_enum_variant, reason = "there is one for each holder")]
 enum Sink {
     Here(Spool),
     There(BulkWriter, BulkReader),
@@ -163,11 +158,11 @@ impl Crew {
                 Err(Halt::Holder(holder, error)) => return Err((holder, error)),
             }
         }
-        drop(buffer);
         let commit = Deposit::Commit(node.controllers.seen());
-        if let Err(Halt::Holder(holder, error)) = self.deposit(&commit, &[]).await {
+        if let Err(Halt::Holder(holder, error)) = self.deposit(&commit).await {
             return Err((holder, error));
         }
+        drop(buffer);
         reach(Step::Deposited);
         // This disk syncs first, while the other holder is doing the same.
         self.sinks.sort_by_key(|(_, sink)| matches!(sink, Sink::There(..)));
@@ -197,25 +192,31 @@ impl Crew {
         } else {
             PageSet::default()
         };
-        self.deposit(&Deposit::Begin(errand.key, save), &[]).await?;
+        self.deposit(&Deposit::Begin(errand.key, save)).await?;
         let unsaved_bytes = scan.present.difference(&held).bytes();
-        if save.base.is_some() && unsaved_bytes <= SHORT_PAUSE_BYTES {
+        let plan = plan(errand, scan.present.bytes(), unsaved_bytes).await?;
+        if !plan.writes_ahead() {
             buffer.grow_to(errand, unsaved_bytes).await?;
         }
-        let mut precopy = Precopy::new(held, ENOUGH_BYTES.max(buffer.bytes()));
+        // What the node has no buffer for is written ahead after all.
+        let enough_bytes = plan.enough_bytes.min(ahead::ENOUGH_BYTES).max(buffer.bytes());
+        let mut precopy = Precopy::new(held, enough_bytes);
         precopy.note_unprotected(std::mem::take(&mut scan.written));
-        while let Some(slice) = precopy.next(&scan.present, &scan.written) {
-            self.stream(errand, &slice).await?;
-            scan = errand.scan_sparing(precopy.hot()).await?;
-        }
+        let scan = self.write_ahead(errand, &mut precopy, scan).await?;
         buffer.grow_to(errand, precopy.missing(&scan.present, &PageSet::default()).bytes()).await?;
 
         let capture = errand.freeze(Purpose::Checkpoint).await?;
         let scan = errand.scan().await?;
         errand.mark_capture()?;
         reach(Step::Captured);
-        let rest = precopy.missing(&scan.present, &scan.written);
-        buffer.grow_to(errand, rest.bytes()).await?;
+        let mut rest = precopy.missing(&scan.present, &scan.written);
+        // A replica would refuse a first checkpoint that lacks a page.
+        if planted(Bug::LoseWrite) && errand.is_wide && save.base.is_some() {
+            let middle = rest.chunks(PAGE_BYTES).nth((rest.bytes() / PAGE_BYTES / 2) as usize);
+            rest = rest.difference(&middle.unwrap_or_default());
+        }
+        let paused_bytes = rest.bytes();
+        buffer.grow_to(errand, paused_bytes).await?;
         let mut buffered = Vec::new();
         for pages in rest.chunks(CHUNK_BYTES) {
             if let Some(chunk) = buffer.take() {
@@ -227,47 +228,113 @@ impl Crew {
         }
         let buffered = errand.read_each(buffered).await?;
         errand.post(Session::thaw);
-        for (pages, chunk) in buffered {
-            let bytes = &chunk[..pages.bytes() as usize];
-            self.deposit(&Deposit::Pages(pages), bytes).await?;
+        if plan.writes_ahead() {
+            errand.post(move |it, key| it.thread(key).copy.saving.ahead.note(plan, paused_bytes));
+        }
+        for (pages, mut chunk) in buffered {
+            self.deposit_pages(pages, &mut chunk).await?;
             buffer.give_back(chunk);
         }
         let record = errand
             .stream_record(capture.record, capture.rest_bytes, async |part| {
-                self.deposit(&Deposit::Part(part), &[]).await
+                self.deposit(&Deposit::Part(part)).await
             })
             .await?;
         let (present, log_from) = (scan.present, capture.log_end);
-        self.deposit(&Deposit::Finish { record, present, log_from }, &[]).await
+        self.deposit(&Deposit::Finish { record, present, log_from }).await
+    }
+
+    /// Writes pages while the thread runs, for as long as that pays. Returns the last scan.
+    async fn write_ahead(
+        &mut self,
+        errand: &Errand,
+        precopy: &mut Precopy,
+        mut scan: Scan,
+    ) -> Result<Scan, Halt> {
+        let mut bytes_until_scan = 0;
+        while let Some(mut slice) = precopy.next(&scan.present, &scan.written) {
+            let mut copied_bytes = 0;
+            // An empty slice asks for a scan. What is written meanwhile shows in the next one.
+            while !slice.is_empty() {
+                self.stream(errand, &slice).await?;
+                copied_bytes += slice.bytes();
+                if copied_bytes >= bytes_until_scan {
+                    break;
+                }
+                slice = precopy.next(&scan.present, &PageSet::default()).unwrap_or_default();
+            }
+            scan = errand.scan_sparing(precopy.hot()).await?;
+            let written_bytes = scan.written.difference(precopy.hot()).bytes();
+            bytes_until_scan = ahead::bytes_until_scan(copied_bytes, written_bytes);
+        }
+        Ok(scan)
     }
 
     async fn stream(&mut self, errand: &Errand, pages: &PageSet) -> Result<(), Halt> {
         let mut buffer = chunk_buffer();
         for pages in pages.chunks(CHUNK_BYTES) {
-            let bytes = errand.read(&pages, &mut buffer).await?;
-            self.deposit(&Deposit::Pages(pages), bytes).await?;
+            errand.read(&pages, &mut buffer).await?;
+            self.deposit_pages(pages, &mut buffer).await?;
         }
         Ok(())
     }
 
-    async fn deposit(&mut self, deposit: &Deposit, bytes: &[u8]) -> Result<(), Halt> {
+    /// The pages are at the front of `chunk`, which may then hold anything.
+    async fn deposit_pages(
+        &mut self,
+        pages: PageSet,
+        chunk: &mut buffers::Buffer,
+    ) -> Result<(), Halt> {
+        self.send(&Deposit::Pages(pages.clone()), &chunk[..pages.bytes() as usize]).await?;
+        if let Some(spool) = self.spool() {
+            spool.take_pages(pages, chunk).await;
+        }
+        Ok(())
+    }
+
+    async fn deposit(&mut self, deposit: &Deposit) -> Result<(), Halt> {
+        self.send(deposit, &[]).await?;
+        if let Some(spool) = self.spool() {
+            spool.take(deposit.clone()).await;
+        }
+        Ok(())
+    }
+
+    /// This node's own, if it is a holder.
+    fn spool(&mut self) -> Option<&mut Spool> {
+        self.sinks.iter_mut().find_map(|(_, sink)| match sink {
+            Sink::Here(spool) => Some(spool),
+            Sink::There(..) => None,
+        })
+    }
+
+    /// To the other holders.
+    async fn send(&mut self, deposit: &Deposit, bytes: &[u8]) -> Result<(), Halt> {
         for (holder, sink) in &mut self.sinks {
-            match sink {
-                Sink::Here(spool) => spool.take(deposit.clone(), bytes).await,
-                Sink::There(writer, _) => {
-                    self.sent_bytes += match deposit {
-                        Deposit::Part(part) | Deposit::Finish { record: part, .. } => part.len(),
-                        _ => bytes.len(),
-                    } as u64;
-                    let blame = |error| Halt::Holder(*holder, error);
-                    write_pages(writer, deposit, bytes).await.map_err(blame)?;
-                    if matches!(deposit, Deposit::Commit(_)) {
-                        writer.flush().await.map_err(blame)?;
-                    }
-                }
+            let Sink::There(writer, _) = sink else { continue };
+            self.sent_bytes += match deposit {
+                Deposit::Part(part) | Deposit::Finish { record: part, .. } => part.len(),
+                _ => bytes.len(),
+            } as u64;
+            let blame = |error| Halt::Holder(*holder, error);
+            write_pages(writer, deposit, bytes).await.map_err(blame)?;
+            if matches!(deposit, Deposit::Commit(_)) {
+                writer.flush().await.map_err(blame)?;
             }
         }
         Ok(())
+    }
+}
+
+async fn plan(errand: &Errand, present_bytes: u64, unsaved_bytes: u64) -> Result<Plan, CalledOff> {
+    let ask = move |session: &mut Session, key| {
+        let saving = &mut session.thread(key).copy.saving;
+        let is_awaited = saving.is_awaited();
+        saving.ahead.plan(is_awaited, present_bytes, unsaved_bytes)
+    };
+    match Plan::if_small(unsaved_bytes) {
+        Some(plan) => Ok(plan),
+        None => errand.query(ask).await,
     }
 }
 

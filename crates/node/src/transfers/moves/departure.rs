@@ -118,6 +118,7 @@ impl Session {
             self.locations.learn(key, to, epoch);
             // It can never thaw now, and its mail is forwarded instead of parked.
             self.thread(key).copy.frozen = None;
+            self.recount_state(key);
             self.unpark(key);
             if !self.thread(key).copy.lending {
                 self.lose(key);

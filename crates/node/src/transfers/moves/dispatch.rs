@@ -91,7 +91,8 @@ impl Session {
             for (order, threads) in orders.iter().zip(hands) {
                 self.add_batch(job, threads, order.to, Some(order.id));
             }
-            if !self.moves.outgoing.is_review_due {
+            // A review looks at every thread, and can reroute none of an exact order's.
+            if !self.moves.outgoing.is_review_due && !orders.iter().all(|it| it.is_exact) {
                 self.review_destinations();
             }
         }
@@ -181,7 +182,9 @@ impl Session {
     }
 
     pub fn dispatch_moves(&mut self) {
-        while let Some(action) = self.next_action() {
+        while !self.is_behind()
+            && let Some(action) = self.next_action()
+        {
             match action {
                 Action::Send { key, to, lane, backlog_bytes } => {
                     let cargo = Box::new(self.begin_departure(key, to));

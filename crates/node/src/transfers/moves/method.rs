@@ -4,7 +4,7 @@
 use tidewater_protocol::migration::{LONG_PAUSE_BYTES, Limits};
 
 /// Too little to be worth copying ahead of the pause.
-const SMALL_BYTES: u64 = 256 << 10;
+pub(super) const SMALL_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum Method {

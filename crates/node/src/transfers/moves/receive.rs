@@ -12,8 +12,10 @@ use crate::transfers::buffers::chunk_buffer;
 use crate::transfers::errand::{CHUNK_BYTES, CalledOff, Waiting};
 use crate::transfers::streams::{Offer, OfferId, Receipt, Release, Shipment, read_pages};
 use bytes::Bytes;
+use futures::future::{join_all, poll_immediate};
 use std::collections::HashMap;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 use tidewater_model::{Job, NodeId};
@@ -22,6 +24,9 @@ use tidewater_protocol::wire::worker::Command;
 use tidewater_sabotage::{Step, reach};
 use tidewater_transport::{BulkReader, BulkWriter};
 use tokio::sync::mpsc;
+
+/// A source's window holds no more threads than this.
+const MOST_PENDING: usize = 64;
 
 /// Answers the source without waiting for it. The source's window bounds what can pile up.
 #[derive(Clone)]
@@ -51,6 +56,13 @@ struct Lane<'a> {
     to: Seat,
     receipts: Receipts,
     arriving: HashMap<OfferId, Arriving>,
+}
+
+/// Offers and releases that have come in a row. They go to the session together, and so wake it and the worker once.
+#[derive(Default)]
+struct Pending {
+    offers: Vec<Offer>,
+    releases: Vec<(OfferId, Release)>,
 }
 
 /// Serves the lane, or turns it away.
@@ -99,10 +111,25 @@ async fn answer(
 
 impl Lane<'_> {
     async fn serve(&mut self, reader: &mut BulkReader) -> io::Result<()> {
+        let mut pending = Pending::default();
         loop {
-            let (id, outcome) = match reader.recv().await? {
+            let shipment = {
+                let mut next = pin!(reader.recv());
+                match poll_immediate(&mut next).await {
+                    Some(shipment) => shipment,
+                    None => {
+                        self.settle(&mut pending).await;
+                        next.await
+                    }
+                }
+            };
+            let may_wait = matches!(shipment, Ok(Shipment::Offer(_) | Shipment::Release(..)));
+            if !may_wait || pending.offers.len() + pending.releases.len() >= MOST_PENDING {
+                self.settle(&mut pending).await;
+            }
+            let (id, outcome) = match shipment? {
                 Shipment::Offer(offer) => {
-                    self.on_offer(offer).await;
+                    pending.offers.push(offer);
                     continue;
                 }
                 Shipment::Pages(id, pages) => {
@@ -116,24 +143,51 @@ impl Lane<'_> {
                 }
                 Shipment::Luggage(id, bytes) => (id, self.on_luggage(id, bytes).await),
                 Shipment::AskTurn(id, bytes) => (id, self.on_ask_turn(id, bytes)),
-                Shipment::Release(id, release) => (id, self.on_release(id, *release).await),
+                Shipment::Release(id, release) => {
+                    // A repeat must find what the first has left.
+                    if pending.releases.iter().any(|it| it.0 == id) {
+                        self.settle(&mut pending).await;
+                    }
+                    pending.releases.push((id, *release));
+                    continue;
+                }
                 Shipment::Withdraw(id) => (id, Err(CalledOff)),
                 Shipment::End => return Ok(()),
             };
-            if outcome.is_err()
-                && let Some(arriving) = self.arriving.remove(&id)
-            {
-                arriving.inflow.refuse();
+            if outcome.is_err() {
+                self.refuse(id);
             }
         }
+    }
+
+    async fn settle(&mut self, pending: &mut Pending) {
+        let lane = &*self;
+        let releases = pending.releases.drain(..).map(|(id, release)| async move {
+            (id, release.missing.is_empty(), lane.on_release(id, release).await)
+        });
+        for (id, is_whole, outcome) in join_all(releases).await {
+            match outcome {
+                Ok(()) if is_whole => _ = self.arriving.remove(&id),
+                Ok(()) => {}
+                Err(CalledOff) => self.refuse(id),
+            }
+        }
+        if !pending.offers.is_empty() {
+            self.arriving.retain(|_, it| !it.inflow.is_complete());
+            let accepted = join_all(pending.offers.drain(..).map(|it| self.on_offer(it))).await;
+            self.arriving.extend(accepted.into_iter().flatten());
+        }
+    }
+
+    fn refuse(&mut self, id: OfferId) {
+        self.arriving.remove(&id).into_iter().for_each(|it| it.inflow.refuse());
     }
 
     fn inflow(&self, id: OfferId) -> Result<&Inflow, CalledOff> {
         Ok(&self.arriving.get(&id).ok_or(CalledOff)?.inflow)
     }
 
-    async fn on_offer(&mut self, mut offer: Offer) {
-        self.arriving.retain(|_, it| !it.inflow.is_complete());
+    async fn on_offer(&self, mut offer: Offer) -> Option<(OfferId, Arriving)> {
         let (job, to, asked) = (self.job.clone(), self.to, offer.clone());
         let (from, sender) = (self.from, self.sender.clone());
         let answer = self.session.query(move |session| {
@@ -156,10 +210,14 @@ impl Lane<'_> {
                     luggage_bytes: 0,
                     foreseen_mail_bytes: offer.mail_bytes.max(CHUNK_BYTES),
                 };
-                self.arriving.insert(offer.id, arriving);
+                let id = offer.id;
                 tokio::task::spawn_local(inflow.prepare(self.node.clone(), offer));
+                Some((id, arriving))
             }
-            Err(why) => self.receipts.send(Receipt::Refused(offer.id, why)),
+            Err(why) => {
+                self.receipts.send(Receipt::Refused(offer.id, why));
+                None
+            }
         }
     }
 
@@ -189,7 +247,7 @@ impl Lane<'_> {
         Ok(())
     }
 
-    async fn on_release(&mut self, id: OfferId, release: Release) -> Result<(), CalledOff> {
+    async fn on_release(&self, id: OfferId, release: Release) -> Result<(), CalledOff> {
         let (from, at, receipts) = (self.from, Instant::now(), self.receipts.clone());
         let Arriving { inflow, luggage_bytes, .. } = self.arriving.get(&id).ok_or(CalledOff)?;
         let size_bytes = release.largest_bytes + release.record.len() as u64 + *luggage_bytes;
@@ -226,9 +284,6 @@ impl Lane<'_> {
             .await?;
         reach(Step::Landed);
         self.receipts.send(Receipt::Landed(id));
-        if missing_bytes == 0 {
-            self.arriving.remove(&id);
-        }
         Ok(())
     }
 }

@@ -4,6 +4,7 @@
 //!
 //! Invariant: every frame names its offer, and one about an offer that has been withdrawn changes nothing.
 
+use super::method::SMALL_BYTES;
 use super::parking::{Parked, should_park};
 use super::stripes::Stripes;
 use crate::Node;
@@ -27,6 +28,11 @@ const DISK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An offer that has had no answer for this long gives way to a checkpoint that its thread waits for.
 const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(5);
+
+/// The threads of a group all stand still until the last has been sent. So it has no more bytes than this,
+/// nor than the link carries in this time.
+const GROUP_BYTES: u64 = 2 << 20;
+const GROUP_S: f64 = 0.016;
 
 pub struct Cargo {
     pub errand: Errand,
@@ -90,8 +96,16 @@ pub(super) struct Berth {
     is_preloading: bool,
     /// About what must be sent.
     bytes: u64,
+    /// It has so few pages and so little mail that it may be shipped in a group.
+    is_small: bool,
     /// The pages on its disk, as they were at the offer's scan.
     pub held: PageSet,
+}
+
+impl Berth {
+    fn is_ready(&self) -> bool {
+        self.accepted && !self.is_looking && !self.is_preloading
+    }
 }
 
 pub(super) struct Lane<'a> {
@@ -201,8 +215,8 @@ impl Lane<'_> {
             }
             match self.next_ready().await {
                 Some(berth) => {
-                    self.attempt(berth.id, async |lane, errand| lane.ship(errand, berth).await)
-                        .await?
+                    let group = self.group_with(berth);
+                    self.ship(group).await?
                 }
                 None if self.parked.is_empty() => self.rest().await?,
                 None => self.send_parked().await?,
@@ -230,12 +244,7 @@ impl Lane<'_> {
 
     /// A parked thread is stalled, so only one that is to be parked too goes ahead of its pages.
     async fn next_ready(&mut self) -> Option<Berth> {
-        for (at, it) in self
-            .berths
-            .iter()
-            .enumerate()
-            .filter(|(_, it)| it.accepted && !it.is_looking && !it.is_preloading)
-        {
+        for (at, it) in self.berths.iter().enumerate().filter(|(_, it)| it.is_ready()) {
             if self.parked.is_empty()
                 || it.post_copy && should_park(&self.offered[&it.id], it.bytes).await
             {
@@ -243,6 +252,21 @@ impl Lane<'_> {
             }
         }
         None
+    }
+
+    /// Takes the other small threads that are ready, and waits for none.
+    fn group_with(&mut self, first: Berth) -> Vec<Berth> {
+        let carried_bytes = self.node.link_bits_per_s().map(|bits| bits as f64 / 8.0 * GROUP_S);
+        let most_bytes = carried_bytes.map_or(GROUP_BYTES, |it| GROUP_BYTES.min(it as u64));
+        let (mut bytes, mut group) = (first.bytes, vec![first]);
+        while group[0].is_small
+            && let Some(at) = self.berths.iter().position(|it| it.is_small && it.is_ready())
+            && bytes + self.berths[at].bytes <= most_bytes
+        {
+            bytes += self.berths[at].bytes;
+            group.extend(self.berths.remove(at));
+        }
+        group
     }
 
     async fn rest(&mut self) -> io::Result<()> {
@@ -330,8 +354,14 @@ impl Lane<'_> {
         let Some(errand) = self.offered.get(&id).cloned() else { return Ok(()) };
         match step(self, &errand).await {
             Ok(()) => Ok(()),
-            Err(Halt::Stream(error)) => Err(error),
-            Err(Halt::Thread) => {
+            Err(halt) => self.halt(id, &errand, halt).await,
+        }
+    }
+
+    pub async fn halt(&mut self, id: OfferId, errand: &Errand, halt: Halt) -> io::Result<()> {
+        match halt {
+            Halt::Stream(error) => Err(error),
+            Halt::Thread => {
                 self.strike_off(id);
                 errand.post(Session::abort_departure);
                 self.writer.send(&Shipment::Withdraw(id)).await
@@ -365,6 +395,7 @@ impl Lane<'_> {
                 is_looking,
                 is_preloading: false,
                 bytes,
+                is_small: scan.present.bytes() + offer.mail_bytes <= SMALL_BYTES,
                 held,
             });
             lane.writer.send(&Shipment::Offer(offer)).await?;

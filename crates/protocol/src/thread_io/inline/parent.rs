@@ -24,6 +24,8 @@ pub struct Inlining {
     /// A loan is to be returned once the log is safe up to here.
     returning: Option<u64>,
     running: BTreeMap<ThreadId, Child>,
+    /// A spawn waits for one of those to end.
+    is_full: bool,
     /// The children that end in the part of the log that a replay has yet to read.
     foreseen: BTreeSet<ThreadId>,
 }
@@ -52,6 +54,7 @@ impl ThreadIo {
                 Note::Finished { child, mail, cpu_time } if io.runs_inline(child) => {
                     let inlining = io.inlining();
                     inlining.running.remove(&child);
+                    fx.wake |= mem::take(&mut inlining.is_full);
                     inlining.policy.on_finish(cpu_time);
                     inlining.loan.iter_mut().for_each(|(_, used_at)| *used_at = fx.now);
                     io.take_inline_mail(child, &mail, fx);
@@ -86,6 +89,10 @@ impl ThreadIo {
         self.is_inline() || self.inlining.as_ref().is_some_and(|it| !it.running.is_empty())
     }
 
+    pub(in crate::thread_io) fn awaits_inline_child(&self) -> bool {
+        self.inlining.as_ref().is_some_and(|it| it.is_full)
+    }
+
     fn runs_inline(&self, child: ThreadId) -> bool {
         self.inlining.as_ref().is_some_and(|it| it.running.contains_key(&child))
     }
@@ -108,11 +115,18 @@ impl ThreadIo {
             && self.answer.is_none()
             && !self.log.is_replaying()
             && self.inbox.bytes() < INLINE_MAIL_BYTES;
-        let Inlining { policy, loan, returning, running, .. } = self.inlining();
+        let Inlining { policy, loan, returning, running, is_full, .. } = self.inlining();
         let wanted = policy.wanted(fx.now).filter(|_| may_inline);
         let covers = |it: &Loan| !it.ids.is_empty() && (running.len() as u64) < it.size.children;
         let (child, most_bytes) = match (wanted, &loan) {
             (Some(_), Some((it, _))) if covers(it) => (ThreadId(it.ids.start), it.size.child_bytes),
+            // A new loan would hold no more, and those that run would have to be thrown away for it.
+            (Some(size), Some((it, _)))
+                if size.children <= it.size.children && !running.is_empty() =>
+            {
+                *is_full = true;
+                return Poll::Pending;
+            }
             (Some(size), None) if returning.is_none() => return self.ask_for_loan(size, fx),
             _ => {
                 self.end_loan(fx);
@@ -176,6 +190,7 @@ impl ThreadIo {
         let Some(inlining) = &mut self.inlining else { return };
         let Some((loan, _)) = inlining.loan.take() else { return };
         inlining.returning = Some(self.log.need());
+        fx.wake |= mem::take(&mut inlining.is_full);
         inlining.policy.on_return(&loan);
         if !inlining.running.is_empty() {
             fx.events.push(Event::LoanSpent { children: inlining.running.len() as u64 });

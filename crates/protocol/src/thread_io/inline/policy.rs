@@ -3,7 +3,7 @@
 //! It should if the thread joins its children soon, if its node gets through as many as it has at once before
 //! other nodes could, and if little has been wasted on children that had to be thrown away.
 
-use crate::thread_io::limits::INLINE_LIFE;
+use crate::thread_io::limits::{INLINE_CHILDREN, INLINE_LIFE, UNRECORDED_CHILDREN};
 use crate::wire::worker::{Loan, LoanSize};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,6 +11,8 @@ use tidewater_model::ThreadId;
 
 /// About what the ordinary way adds to a child's life.
 const DELAY_S: f64 = 0.01;
+/// And what it adds to a batch's for each child, since one node and the directory take them in turn.
+const TURN_S: f64 = 0.00025;
 /// What may be wasted for each short child that went the ordinary way.
 const TRIAL_S: f64 = DELAY_S / 40.0;
 const MOST_SAVED_S: f64 = 1.0;
@@ -46,7 +48,7 @@ impl Policy {
         if width >= self.width.0 || now > self.width.1 + WIDTH_MEMORY {
             self.width = (width, now);
         }
-        let size = LoanSize { children: self.width.0, ..self.size };
+        let size = LoanSize { children: self.width.0.min(INLINE_CHILDREN), ..self.size };
         (self.balance_s >= 0.0 && !self.are_too_long() && size.is_allowed()).then_some(size)
     }
 
@@ -56,7 +58,7 @@ impl Policy {
     }
 
     fn are_too_long(&self) -> bool {
-        self.queued() * self.child_s >= DELAY_S
+        self.queued() * self.child_s >= DELAY_S + TURN_S * self.width.0 as f64
     }
 
     fn forget_old(&mut self, now: Duration) {
@@ -64,7 +66,7 @@ impl Policy {
     }
 
     pub fn on_spawn(&mut self, child: ThreadId, now: Duration) {
-        if self.young.len() as u64 > LoanSize::MOST.children {
+        if self.young.len() >= UNRECORDED_CHILDREN {
             self.young.pop_front();
         }
         self.young.push_back((child, now));
@@ -84,7 +86,8 @@ impl Policy {
     }
 
     pub fn on_finish(&mut self, cpu_time: Duration) {
-        self.child_s += (cpu_time.as_secs_f64() - self.child_s) / 8.0;
+        // One slow child says little of a wide batch.
+        self.child_s += (cpu_time.as_secs_f64() - self.child_s) / self.width.0.max(8) as f64;
         self.add(DELAY_S / self.width.0 as f64);
     }
 
@@ -120,6 +123,33 @@ impl Policy {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// How many of 1,000 batches of 100 run inline on two CPUs.
+    fn wide_inline_batches(child: Duration) -> usize {
+        let (mut policy, mut now) =
+            (Policy { node_cpus: 2.0, ..Policy::default() }, Duration::ZERO);
+        let is_inline = |_: &u64| {
+            let mut are_inline = true;
+            for id in 0..100 {
+                if policy.wanted(now).is_some() {
+                    policy.on_finish(child);
+                } else {
+                    are_inline = false;
+                }
+                policy.on_spawn(ThreadId(id), now);
+            }
+            now += Duration::from_millis(40);
+            (0..100).for_each(|id| policy.on_join(ThreadId(id), now));
+            are_inline
+        };
+        (0..1000).filter(is_inline).count()
+    }
+
+    #[test]
+    fn a_wide_batch_runs_inline_only_if_other_nodes_would_be_no_quicker() {
+        assert!(wide_inline_batches(Duration::from_micros(400)) > 990);
+        assert_eq!(wide_inline_batches(Duration::from_millis(5)), 0);
+    }
 
     /// How many of 1,000 batches of four run inline on half a CPU, given each batch's CPU time for a child.
     fn inline_batches(child_ms: impl Fn(u64) -> u64) -> usize {

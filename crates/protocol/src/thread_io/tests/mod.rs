@@ -513,16 +513,25 @@ fn mail_for_a_restored_thread_is_counted_on_only_until_it_polls_in_vain_for_othe
     assert!(!is_late_after(20));
 }
 
-#[test]
-fn what_a_parent_has_shown_of_its_inline_children_is_never_taken_back() {
-    let round = [Call::Fork(3), Call::Print("STATE\n".into()), Call::Fork(1), send(1, 8)];
-    let programs = [Program::of(times(60, &round)), Program::of(times(60, &[receive(0)]))];
+/// A parent makes these calls 60 times. They print one line, and send one message.
+fn check_inline_rounds(round: &[Call]) {
+    let programs = [Program::of(times(60, round)), Program::of(times(60, &[receive(0)]))];
     let inlined_in_storms = AtomicU64::new(0);
     in_all_weathers(&programs, |world| {
         assert_eq!(world.threads[&ThreadId(0)].output.split(|&it| it == b'\n').count(), 61);
         inlined_in_storms.fetch_add(world.counts.inlined * world.counts.crashes.min(1), Relaxed);
     });
     assert!(inlined_in_storms.into_inner() > 1000);
+}
+
+#[test]
+fn what_a_parent_has_shown_of_its_inline_children_is_never_taken_back() {
+    check_inline_rounds(&[Call::Fork(3), Call::Print("STATE\n".into()), Call::Fork(1), send(1, 8)]);
+}
+
+#[test]
+fn a_batch_that_is_wider_than_any_loan_runs_inline_in_turns() {
+    check_inline_rounds(&[Call::Fork(7), Call::Print("STATE\n".into()), send(1, 8)]);
 }
 
 #[test]

@@ -4,12 +4,17 @@
 //! to its home. So an owner's new threads start where the borrower is about to leave.
 
 use super::layout::{Layout, Load, MOST_THREADS_OF_A_JOB};
-use super::{exclusive, least, payoff::SPLIT_LOSS};
+use super::{exclusive, least};
 use crate::parameters::{CONFIRM_S, DEAD_BAND, TOLERANCE, USABLE_MEMORY, WIDTH, ratio};
 use crate::planner::survey::Lot;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use tidewater_model::units::Size;
+
+/// The part of its pace that a job is taken to lose once its messages must cross a link.
+const SPLIT_LOSS: f64 = TOLERANCE;
+/// Links that are faster than this are all alike to coupled ranks.
+const AMPLE_LINK_BYTES_PER_S: f64 = 5e8;
 
 /// Why threads cannot be placed yet.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -37,14 +42,20 @@ pub enum Wait {
 }
 
 /// Places so many threads like those of an empty lot, and returns how many each site gets.
-pub fn place_many(layout: &mut Layout, like: &Lot, threads: u64) -> Result<Vec<u64>, Wait> {
+pub fn place_many(layout: &mut Layout, like: &Lot, mut threads: u64) -> Result<Vec<u64>, Wait> {
     let fit = layout.sites().map(|site| layout.room(like, site)).sum();
     if fit < threads {
         return Err(why_not(layout, like, threads, fit));
     }
     let before = Vec::from_iter(layout.sites().map(|site| layout.threads_at(like.job, site)));
-    let (job, each) = (&layout.survey.jobs[like.job], layout.load_of_one(like));
+    let each = layout.load_of_one(like);
+    while let Some((at, taken)) = layout.take_opening(like, threads) {
+        layout.admit(like, &each, at, taken);
+        threads -= taken;
+    }
+    let job = &layout.survey.jobs[like.job];
     let left = match (job.coupled, layout.survey.tenants[job.tenant].will_contend()) {
+        _ if threads == 0 => 0,
         (true, false) => place_together(layout, like, &each, threads),
         (true, true) if job.is_exclusive => match exclusive::place(layout, like, &each, threads) {
             0 => 0,
@@ -57,24 +68,32 @@ pub fn place_many(layout: &mut Layout, like: &Lot, threads: u64) -> Result<Vec<u
     Ok(layout.sites().map(|site| layout.threads_at(like.job, site) - before[site]).collect())
 }
 
-/// Gives threads that are due all they want the fewest nodes with CPUs for them, on the fewest machines.
-/// Returns how many are left.
+/// Gives threads that are due all they want the fewest nodes with CPUs for them, on the fewest machines
+/// with fast links. Returns how many are left.
 fn place_together(layout: &mut Layout, like: &Lot, each: &Load, all: u64) -> u64 {
     let (mut left, mut begun) = (all, BTreeSet::new());
     while left > 0 {
         let fitting = |at: usize| {
-            let free_cpus =
-                layout.survey.sites[at].cpus - layout.loads[at].firm - layout.loads[at].booked;
-            let threads = free_cpus / each.firm;
-            let holds_all = threads >= (1.0 - SPLIT_LOSS) * all as f64;
+            let (site, load) = (&layout.survey.sites[at], &layout.loads[at]);
+            let taken_cpus = load.firm + load.booked;
+            let threads = (site.cpus - taken_cpus) / each.firm;
+            let holds_all = threads >= (1.0 - SPLIT_LOSS) * all as f64
+                || taken_cpus < TOLERANCE && site.has_cores_for(each.firm * all as f64);
             let threads = if holds_all { all } else { (threads + TOLERANCE) as u64 };
             threads.min(layout.room(like, at)).min(left)
         };
         let machine = |at: usize| layout.survey.sites[at].machine;
         let mut machines = BTreeMap::<u32, u64>::new();
         layout.sites().for_each(|at| *machines.entry(machine(at)).or_default() += fitting(at));
+        // Ranks that are parted all wait for the slowest link between them.
+        let link = |at: usize| layout.survey.sites[at].link_bytes_per_s.min(AMPLE_LINK_BYTES_PER_S);
+        let fastest = layout.sites().filter(|&at| fitting(at) > 0).map(link).fold(0.0, f64::max);
+        let is_fast = |at: usize| link(at) >= fastest / 2.0;
+        let need_slow = layout.sites().filter(|&at| is_fast(at)).map(fitting).sum::<u64>() < left;
         let merit = |at: usize| {
-            (fitting(at), begun.contains(&machine(at)), machines[&machine(at)].min(left))
+            let (threads, machine) = (fitting(at), machine(at));
+            let is_quick = need_slow || machines[&machine] >= all || is_fast(at);
+            (threads, is_quick, begun.contains(&machine), machines[&machine].min(left))
         };
         let best @ (most, ..) = layout.sites().map(merit).max().unwrap_or_default();
         let sites = layout.sites().filter(|&at| most > 0 && merit(at) == best);
@@ -138,6 +157,10 @@ pub fn place_one(
 ) -> Result<usize, Wait> {
     const SAMPLE: usize = 64;
     let (each, tenant) = (layout.load_of_one(like), layout.survey.jobs[like.job].tenant);
+    if let Some((at, _)) = layout.take_opening(like, 1) {
+        layout.admit(like, &each, at, 1);
+        return Ok(at);
+    }
     // With so few threads on a node, which ones are there matters more than where small checkpoints lie.
     let job = &layout.survey.jobs[like.job];
     let is_sparse = job.is_spread && layout.survey.is_sparse(job);
@@ -187,7 +210,11 @@ impl Layout {
         let firm = load.firm + threads * each.firm.max(each.due);
         // A large coupled job would lack it on all its other nodes too.
         let is_rigid = |&lot: &usize| self.job_of(lot).rigid && survey.lots[lot].job != like.job;
-        let overload = match ratio(firm - site.cpus, firm) {
+        // Weights would starve a small job on a machine that a borrower keeps, to give the borrower its share.
+        // Only a small cluster needs such jobs there, for weights to trade with.
+        let is_starved = job.coupled && tenant.will_contend() && self.loads.len() > 2 * WIDTH;
+        let asked = firm + f64::from(is_starved) * load.booked;
+        let overload = match ratio(asked - site.cpus, asked) {
             _ if job.is_spread => 0.0,
             ..=0.0 => 0.0,
             part if self.lots_at[at].iter().any(is_rigid) => 2.0 * part,
@@ -229,7 +256,7 @@ impl Layout {
             (ratio(it.lacking_cpus, it.target) / TOLERANCE).clamp(-1.0, 1.0)
         };
         let Some(lack) = tenants.iter().map(lack).reduce(f64::max) else { return -2.0 };
-        let usual_firm = self.survey.sites[at].imbalance.usual_firm;
+        let usual_firm = self.survey.sites[at].usage.usual_firm;
         let burden = match tenants[..] {
             [only] => 1.0 - self.least_burden / self.survey.tenants[only].burden(),
             _ => -1.0,

@@ -136,7 +136,7 @@ fn claim_vacant_nodes(
         let is_idle = layout.loads[at].demand < sites[at].cpus / 2.0 && !offers[at].has_member;
         let is_spread_over = layout.staying(at).any(|lot| layout.job_of(lot).is_spread);
         let is_wanted = match is_empty(layout, offers, at) && !is_spread_over {
-            true => !is_idle || sites[at].imbalance.idle_s >= VACANT_S,
+            true => !is_idle || sites[at].usage.idle_s >= VACANT_S,
             false => lacking_cpus > 0.0 && standing.shortfall > TOLERANCE / 3.0,
         };
         if !is_wanted || offers[at].is_claimed {

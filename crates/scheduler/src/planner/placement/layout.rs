@@ -1,6 +1,6 @@
-//! A survey with every node's load, on which the rules make their moves.
+//! A survey with every node's load, on which moves are made.
 
-use super::{Allowance, memory};
+use super::{Allowance, memory, own_nodes};
 use crate::parameters::{CONFIRM_S, DEAD_BAND, MEMORY_S, READING_S, TOLERANCE, USABLE_MEMORY};
 use crate::planner::home::Home;
 use crate::planner::survey::{Lot, Site, Survey, Work};
@@ -18,6 +18,7 @@ pub struct Layout {
     /// For each lot that threads were sent to, why.
     pub reasons: BTreeMap<usize, &'static str>,
     pub allowance: Allowance,
+    pub(super) openings: own_nodes::Openings,
     pub(super) loads: Vec<Load>,
     /// For each lot, the load of one thread.
     pub(super) each: Vec<Load>,
@@ -26,27 +27,18 @@ pub struct Layout {
     pub(super) lots_of: Vec<Vec<usize>>,
     /// For each tenant whose home binds, the CPUs that it has booked on each site. Otherwise empty.
     pub(super) homes: Vec<Vec<f64>>,
+    /// For each tenant, whether it has lately been packed, and no longer is.
+    pub(super) is_growing_back: Vec<bool>,
     /// For each site, whether some large tenant would keep it if it had to shrink.
     pub(super) is_kept: Vec<bool>,
     /// The least [burden](crate::planner::survey::Standing::burden) of any contender.
     pub(super) least_burden: f64,
     /// See [`memory::bytes_per_weight`].
     pub(super) bytes_per_weight: Vec<f64>,
-    /// Jobs that have been [redressed](super::redress) may not move for now.
-    pub(super) holds_redressed: bool,
     /// For a job and a site, its threads that are there or are bound for it, those leaving included.
     mapped: BTreeMap<(usize, usize), u64>,
     /// For each move so far, the lot that it took threads from, and how many of those were warm.
     origins: Vec<(usize, u64)>,
-}
-
-/// So many threads of a lot go to a site.
-#[derive(Clone, Copy)]
-pub struct Move {
-    pub lot: usize,
-    pub to: usize,
-    pub threads: u64,
-    pub reason: &'static str,
 }
 
 /// Sums over the threads that are on one node, or are bound for it.
@@ -62,12 +54,8 @@ pub struct Load {
     pub settled: f64,
     /// The CPUs that they could keep busy.
     pub demand: f64,
-    /// The part of that which belongs to lasting threads that wait for no others.
-    pub free: f64,
     /// While threads are being placed, the CPUs that borrowers will withdraw to.
     pub booked: f64,
-    /// How far packed borrowers' threads are due more than is booked for them, as far as weights can even that out.
-    pub overbooked: f64,
     /// The memory that they have or wait for.
     pub bytes: f64,
     /// Memory that is still held by threads that are bound for other nodes.
@@ -83,7 +71,6 @@ impl Load {
         self.urgent += times * other.urgent;
         self.settled += times * other.settled;
         self.demand += times * other.demand;
-        self.free += times * other.free;
         self.bytes += times * other.bytes;
     }
 }
@@ -112,6 +99,7 @@ impl Layout {
         let mut layout = Self {
             least_burden: burdens.fold(f64::INFINITY, f64::min),
             homes: homes.iter().map(bookings).collect(),
+            is_growing_back: homes.iter().map(Home::is_growing_back).collect(),
             is_kept: survey.sites.iter().map(is_kept).collect(),
             bytes_per_weight: memory::bytes_per_weight(&survey),
             loads: survey.sites.iter().map(empty).collect(),
@@ -124,28 +112,7 @@ impl Layout {
         for lot in lots {
             layout.push(layout.load_of_one(&lot), lot);
         }
-        layout.compare_with_bookings();
         layout
-    }
-
-    pub(super) fn compare_with_bookings(&mut self) {
-        self.loads.iter_mut().for_each(|load| load.overbooked = 0.0);
-        for (home, lots) in self.homes.iter().zip(&self.lots_of).filter(|it| !it.0.is_empty()) {
-            let mut dues = vec![0.0; home.len()];
-            for (lot, each) in lots.iter().map(|&lot| (&self.survey.lots[lot], &self.each[lot])) {
-                dues[lot.at] += each.due * lot.threads as f64;
-            }
-            for (at, booked) in home.iter().enumerate().filter(|it| *it.1 > 0.0) {
-                let most = 2.0 * DEAD_BAND * self.survey.sites[at].cpus;
-                self.loads[at].overbooked += (dues[at] - booked).clamp(-most, most);
-                // An exclusive job makes do with what the borrower leaves, and its tenant's others make up for that.
-                let exclusive = self.lots_at[at].iter().filter(|&&it| self.job_of(it).is_exclusive);
-                let due = |&it: &usize| self.each[it].due * self.survey.lots[it].threads as f64;
-                let left_cpus = (self.survey.sites[at].cpus - booked).max(0.0);
-                let beyond = exclusive.map(due).sum::<f64>() - left_cpus;
-                self.loads[at].overbooked += beyond.max(0.0);
-            }
-        }
     }
 
     /// A job's threads are firm as far as its tenant cannot use other nodes instead: because they are
@@ -156,8 +123,7 @@ impl Layout {
         let pace = tenant.waking_pace();
         // A coupled job cannot use a node's idle CPU while it waits for another node.
         let demand = lot.demand * if job.keeps_one_pace() { pace } else { 1.0 };
-        let free = if job.coupled || lot.is_passing { 0.0 } else { demand };
-        let load = Load { demand, free, bytes: lot.bytes + lot.wanted_bytes, ..Load::default() };
+        let load = Load { demand, bytes: lot.bytes + lot.wanted_bytes, ..Load::default() };
         if lot.is_passing || job.is_spread {
             return load;
         }
@@ -166,7 +132,9 @@ impl Layout {
         let firm_part = if is_firm { 1.0 } else { urgent_part };
         let firm = lot.demand.max(job.waking_demand) * pace * firm_part;
         let due = self.survey.due(lot);
-        let settled = if job.age_s > MEMORY_S && !job.pinned { firm.min(due) } else { 0.0 };
+        // Threads that are being spread must not make a node seem full to themselves.
+        let is_settled = job.age_s > MEMORY_S && !job.pinned && !self.is_growing_back[job.tenant];
+        let settled = if is_settled { firm.min(due) } else { 0.0 };
         Load { due, firm, urgent: firm * urgent_part, settled, ..load }
     }
 
@@ -228,19 +196,8 @@ impl Layout {
         self.reasons.insert(sent, reason);
     }
 
-    pub(super) fn make(&mut self, it: &Move) {
-        self.send(it.lot, it.to, it.threads, it.reason);
-    }
-
-    /// Undoes the moves that were made since there were so many lots, and returns them in their order.
-    pub(super) fn take_back_to(&mut self, lots: usize) -> Vec<Move> {
-        let mut moves = Vec::from_iter((lots..self.each.len()).map(|_| self.take_back()));
-        moves.reverse();
-        moves
-    }
-
     /// Undoes the last [`send`](Self::send).
-    pub(super) fn take_back(&mut self) -> Move {
+    pub(super) fn take_back(&mut self) {
         let (origin, warm) = self.origins.pop().expect("threads were sent");
         let sent = self.each.len() - 1;
         let &Lot { from, at: to, threads, .. } = &self.survey.lots[sent];
@@ -256,7 +213,7 @@ impl Layout {
         self.each.pop();
         self.lots_at[to].pop();
         self.lots_of[tenant].pop();
-        Move { lot: origin, to, threads, reason: self.reasons.remove(&sent).expect("it was sent") }
+        self.reasons.remove(&sent);
     }
 
     /// Counts every borrower but this tenant as having withdrawn to its home already.
@@ -319,7 +276,7 @@ impl Layout {
     /// move nobody, unless long jobs leave next to none of it. If they leave little, it keeps what it has.
     pub(super) fn open_cpus(&self, at: usize) -> Option<f64> {
         let site = &self.survey.sites[at];
-        match 1.0 - (self.loads[at].settled / site.steady_cpus).min(site.imbalance.usual_settled) {
+        match 1.0 - (self.loads[at].settled / site.steady_cpus).min(site.usage.usual_settled) {
             _ if site.is_closed() => None,
             left if left < TOLERANCE / 2.0 => Some(0.0),
             left if left < 2.0 * DEAD_BAND => None,
@@ -336,7 +293,7 @@ impl Layout {
     pub(super) fn may_move(&self, index: usize) -> bool {
         let job = self.job_of(index);
         self.survey.lots[index].is_staying()
-            && !(job.pinned || job.fleeting || (job.is_redressed && self.holds_redressed))
+            && !(job.pinned || job.fleeting)
             && self.allowance.has_room_for(job.tenant)
     }
 
@@ -368,13 +325,7 @@ impl Layout {
     }
 
     pub(super) fn room_to_grow(&self, index: usize, at: usize) -> u64 {
-        self.room_up_to(index, at, USABLE_MEMORY)
-    }
-
-    /// The same for a move that could be left unmade. It keeps to the tenant's home.
-    pub(super) fn spare_room(&self, index: usize, at: usize) -> u64 {
-        let is_allowed = self.is_at_home(self.job_of(index).tenant, at);
-        if is_allowed { self.room_to_grow(index, at) } else { 0 }
+        self.room_up_to(index, at, USABLE_MEMORY - self.expected_part(index, at))
     }
 
     /// Whether so many threads of each of these lots may go to a site, and would leave it no fuller than this.

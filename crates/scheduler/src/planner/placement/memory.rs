@@ -4,8 +4,11 @@ use super::{Layout, least};
 use crate::parameters::{DEAD_BAND, TOLERANCE, USABLE_MEMORY, WIDTH};
 use crate::planner::retreat::FAN_OUT;
 use crate::planner::survey::Survey;
+use tidewater_model::TenantId;
 
 const SHORT: &str = "the node is short of memory";
+/// Threads whose dues differ by no more than this are evicted by their sizes.
+const SLIGHT_CPUS: f64 = TOLERANCE / 10.0;
 
 pub fn drain(layout: &mut Layout) {
     for site in layout.sites() {
@@ -29,7 +32,10 @@ pub fn drain(layout: &mut Layout) {
 
 pub fn make_room(layout: &mut Layout) {
     for site in layout.sites() {
-        if layout.fullness(site) > USABLE_MEMORY.midpoint(1.0) {
+        // Threads that have left may still have pages there, and nobody need move for those.
+        let it = &layout.survey.sites[site];
+        let doubtful = it.freed_bytes.min(it.other_bytes) / it.memory_bytes;
+        if layout.fullness(site) - doubtful > USABLE_MEMORY.midpoint(1.0) {
             evict(layout, site, USABLE_MEMORY);
             evict(layout, site, 1.0);
             displace(layout, site);
@@ -38,6 +44,19 @@ pub fn make_room(layout: &mut Layout) {
 }
 
 impl Layout {
+    /// The part of a site's memory that other tenants than a lot's are [expected](crate::planner::freed) to take again.
+    pub(super) fn expected_part(&self, index: usize, at: usize) -> f64 {
+        let (site, tenants) = (&self.survey.sites[at], &self.survey.tenants);
+        let tenant_of = |lot: usize| tenants[self.job_of(lot).tenant].id;
+        let missing_bytes = |&(tenant, all_bytes): &(TenantId, f64)| {
+            let lots = self.lots_at[at].iter().filter(|&&lot| tenant_of(lot) == tenant);
+            let bytes = |&lot: &usize| self.each[lot].bytes * self.survey.lots[lot].threads as f64;
+            (all_bytes - lots.map(bytes).sum::<f64>()).max(0.0)
+        };
+        let others = site.expected_bytes.iter().filter(|it| it.0 != tenant_of(index));
+        others.map(missing_bytes).sum::<f64>() / site.memory_bytes
+    }
+
     /// The memory on a site that other tenants would lose by suspension if this one needed it. It is none
     /// while the cluster has room for moves, which are cheaper.
     pub(super) fn reclaimable_bytes(&self, tenant: usize, at: usize) -> f64 {
@@ -93,11 +112,14 @@ fn evict(layout: &mut Layout, site: usize, fullness: f64) {
         if excess_bytes <= 0.0 {
             return;
         }
-        // The bytes that cross the link for each that is gained. Threads that must leave anyway are free.
-        let price = |lot: usize| {
-            let is_at_home = layout.is_at_home(layout.job_of(lot).tenant, site);
-            f64::from(is_at_home) * layout.survey.lots[lot].moving_bytes()
-                / layout.each[lot].bytes.min(excess_bytes).max(1.0)
+        // The memory beside the cores is for the threads that are due most of them. Among equals, the
+        // fewest bytes cross the link for each that is gained. Threads that must leave anyway are free.
+        let price = |index: usize| {
+            let (lot, job) = (&layout.survey.lots[index], layout.job_of(index));
+            let demand = if job.young { 1.0 } else { lot.demand };
+            let due_cpus = demand * layout.survey.tenants[job.tenant].pace();
+            let waste = lot.moving_bytes() / layout.each[index].bytes.min(excess_bytes).max(1.0);
+            f64::from(layout.is_at_home(job.tenant, site)) * (due_cpus / SLIGHT_CPUS + waste)
         };
         let free_bytes =
             |at: usize| fullness * layout.survey.sites[at].memory_bytes - layout.loads[at].bytes;

@@ -15,8 +15,7 @@ fn a_warm_borrower_grows_back_faster_than_the_wire() {
 }
 
 #[test]
-#[ignore = "expected to fail"]
-fn known_issue_a_spikes_threads_all_start_where_they_can_stay() {
+fn a_spikes_threads_all_start_where_they_can_stay() {
     for warm in [false, true] {
         let mut story = Story::new(warm);
         story.spike();

@@ -41,7 +41,17 @@ pub struct Rooms {
     pub heap: Range<u64>,
 }
 
+impl AddressSpace {
+    pub(super) fn is_set_aside(&self) -> bool {
+        self.snapshot.is_some()
+    }
+}
+
 impl AddressSpaces {
+    pub(super) fn get(&self, id: u64) -> Option<&AddressSpace> {
+        if id == self.running.id { Some(&self.running) } else { self.others.get(&id) }
+    }
+
     pub(super) fn all(&self) -> impl Iterator<Item = &AddressSpace> {
         self.others.values().chain([&self.running])
     }
@@ -83,6 +93,9 @@ impl Thread {
         additions.copies.inherit(parent.id, *made);
         additions.private_views.all.inherit(parent.id, *made);
         additions.guards.extend(additions.guards.get(&parent.id).cloned().map(|it| (*made, it)));
+        self.system.v4.page_hashes.inherit(parent.id, *made);
+        self.system.v4.mapped_inputs.inherit(parent.id, *made);
+        self.system.v4.mirrors.inherit(parent.id, *made);
         let child = AddressSpace {
             id: *made,
             family: parent.family,
@@ -178,7 +191,8 @@ impl Thread {
             self.space.reserve(Default::default());
             self.space.leave_fixed();
         }
-        Ok(mem::take(&mut self.system.address_spaces.running.shared))
+        let AddressSpace { id, shared, .. } = &mut self.system.address_spaces.running;
+        Ok([mem::take(shared), self.system.v4.mirrors.unmap(*id, &(0..u64::MAX))].concat())
     }
 
     /// Gives the running process an empty one, which has these rooms, or else the thread's home.

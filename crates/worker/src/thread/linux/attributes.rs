@@ -8,7 +8,7 @@ use super::{USER_ID, fail, machine::keep_user};
 use crate::thread::{Outcome, Thread};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use tidewater_model::{Behaviour, image::Attributes};
+use tidewater_model::{Behaviour, image::Attributes, workspace::Entry};
 use tidewater_protocol::thread_io::Effects;
 
 const DEVICE: u64 = 1;
@@ -40,11 +40,13 @@ impl Thread {
         fx: &mut Effects,
     ) -> Outcome {
         let node = self.lookup(path, flags & !libc::AT_NO_AUTOMOUNT)?;
+        self.note_look_for_ranks(&node);
         self.put_stat(&node, into, fx)
     }
 
     pub(super) fn fstat(&mut self, descriptor: u64, into: u64, fx: &mut Effects) -> Outcome {
         let node = self.open_file(descriptor)?.node.clone();
+        self.note_look_for_ranks(&node);
         self.put_stat(&node, into, fx)
     }
 
@@ -82,6 +84,7 @@ impl Thread {
         }
         let node =
             self.lookup(path, flags & !(libc::AT_NO_AUTOMOUNT | libc::AT_STATX_SYNC_TYPE))?;
+        self.note_look_for_ranks(&node);
         self.date_stores(&node, fx)?;
         let Status {
             device: [major, minor],
@@ -132,6 +135,9 @@ impl Thread {
                 self.system.additions.inodes.by_node.values().filter(|it| *it == inode).count()
                     as u32
             }
+            _ if let Some(version) = self.version_of(node) => {
+                self.modes.names(node).max(1) + version.links.saturating_sub(1)
+            }
             _ => self.modes.names(node).max(1),
         };
         let device = match node {
@@ -166,7 +172,11 @@ impl Thread {
     }
 
     pub(super) fn inode_of(&self, node: &Node) -> u64 {
-        self.system.additions.inodes.by_node.get(node).copied().unwrap_or_else(|| identify(node).0)
+        let shared = self.version_of(node).and_then(|it| it.identity()).map(|(inode, ns)| {
+            1 << 61 | xxhash_rust::xxh3::xxh3_64_with_seed(&inode.to_le_bytes(), ns as u64) >> 3
+        });
+        let kept = self.system.additions.inodes.by_node.get(node).copied();
+        kept.or(shared).unwrap_or_else(|| identify(node).0)
     }
 
     /// The node is new.
@@ -184,6 +194,17 @@ impl Thread {
         inodes.extend(inodes.get(link).map(|&inode| (twin, inode)));
     }
 
+    /// The node, and the other hard links to it if it is a symbolic link.
+    pub(super) fn twins_of(&self, node: &Node) -> Vec<Node> {
+        let inodes = &self.system.additions.inodes.by_node;
+        match inodes.get(node).filter(|_| matches!(node, Node::Link { .. })) {
+            Some(inode) => {
+                inodes.iter().filter(|it| it.1 == inode).map(|it| it.0.clone()).collect()
+            }
+            None => vec![node.clone()],
+        }
+    }
+
     pub(super) fn are_twins(&self, one: &Node, other: &Node) -> bool {
         let inodes = &self.system.additions.inodes.by_node;
         one == other || inodes.get(one).is_some_and(|it| inodes.get(other) == Some(it))
@@ -191,8 +212,26 @@ impl Thread {
 
     pub(super) fn access(&mut self, path: PathArg, mode: i32, flags: i32) -> Outcome {
         self.check_flags(mode, libc::R_OK | libc::W_OK | libc::X_OK)?;
-        match self.lookup(path, flags & !libc::AT_EACCESS)? {
-            Node::Input(_) if mode & libc::W_OK != 0 => fail(libc::EACCES),
+        let node = self.lookup(path, flags & !libc::AT_EACCESS)?;
+        self.note_look_for_ranks(&node);
+        match node {
+            Node::Input(id) if mode & libc::W_OK != 0 && !self.may_write(id) => fail(libc::EACCES),
+            Node::Input(id)
+                if mode & libc::R_OK != 0
+                    && self
+                        .view()
+                        .and_then(|it| it.file(id))
+                        .is_some_and(|it| !it.1.is_readable) =>
+            {
+                fail(libc::EACCES)
+            }
+            Node::Folder(path)
+                if mode & libc::W_OK != 0
+                    && let Some(view) = self.view() =>
+            {
+                self.require_listing(&path)?;
+                if self.may_change(&path, view) { Ok(0) } else { fail(libc::EROFS) }
+            }
             node @ (Node::Input(_) | Node::Written(_))
                 if mode & libc::X_OK != 0 && !self.may_execute(&node) =>
             {
@@ -209,17 +248,24 @@ impl Thread {
         }
     }
 
-    pub(super) fn chmod(&mut self, path: PathArg, mode: u64, flags: i32) -> Outcome {
+    pub(super) fn chmod(
+        &mut self,
+        path: PathArg,
+        mode: u64,
+        flags: i32,
+        fx: &mut Effects,
+    ) -> Outcome {
         match self.lookup(path, flags)? {
             Node::Input(_) if !self.behaves_as(Behaviour::V2) => fail(libc::EACCES),
             Node::Link { .. } => fail(libc::EOPNOTSUPP),
-            node => self.change_mode(node, mode),
+            node => self.chmod_node(node, mode, fx),
         }
     }
 
     /// Every file is the one user's.
     pub(super) fn chown(&mut self, path: PathArg, ids: [u64; 2], flags: i32) -> Outcome {
-        self.lookup(path, flags).and(keep_user(&ids))
+        let node = self.lookup(path, flags)?;
+        keep_user(&ids).inspect(|_| self.note_changed(&node))
     }
 
     /// `None` unless it is an input, or a file of the job's image.
@@ -228,6 +274,10 @@ impl Thread {
         match node {
             Node::Input(nth) => inputs.attributes(*nth),
             Node::Folder(path) => inputs.folder_attributes(path),
+            Node::Link { path, target } => match self.view()?.entry(path)? {
+                Entry::Link(said, attributes) if said[..] == target[..] => Some(*attributes),
+                _ => None,
+            },
             _ => None,
         }
     }

@@ -191,7 +191,8 @@ impl Thread {
         fx: &mut Effects,
     ) -> Outcome<()> {
         let loads = chunk.map_or(0, |_| MOST_LOADS.min(self.most_frames() / 2));
-        let tables = (self.chunks().cache.runs() as u64 * RUN_BYTES / CHUNK_BYTES) as usize;
+        let runs = self.chunks().cache.runs() + self.system.v4.storage.entries();
+        let tables = (runs as u64 * RUN_BYTES / CHUNK_BYTES) as usize;
         while self.chunks().reserve.len() < loads + tables {
             let block = self.new_block(CHUNK_BYTES, fx)?;
             self.chunks().reserve.push(block);
@@ -238,8 +239,7 @@ impl Thread {
     pub(super) fn flush(&mut self, place: Place, fx: &mut Effects) {
         let cache = &mut self.system.chunks.as_mut().expect("a file has chunks").cache;
         let bytes = &*self.space.block_mut(cache.memory(place).expect("it is dirty"));
-        let last_page = bytes.as_chunks().0.iter().rposition(|page| *page != ZEROS);
-        let len = last_page.map_or(0, |last| (last + 1) * ZEROS.len());
+        let len = len_without_zeros(bytes);
         cache.begin_flush(place, len as u32, checksum(&bytes[..len]));
         if cache.has_batch() {
             self.send_flushes(fx);
@@ -259,8 +259,7 @@ impl Thread {
         }));
         if !new.is_empty() {
             let wanted = cache.flushes().map(|flush| flush.ticket).collect();
-            let unstored_bytes = self.unstored_bytes();
-            fx.events.push(Event::Chunks(ChunkEvent::Store { new, wanted, unstored_bytes }));
+            fx.events.push(Event::Chunks(ChunkEvent::Store { new, wanted }));
         }
     }
 
@@ -269,6 +268,9 @@ impl Thread {
         let answer =
             ready(self.io.try_collect(&oldest, fx)).inspect_err(|_| self.send_flushes(fx))?;
         self.chunks().cache.collect(&answer);
+        if answer.is_ok() {
+            self.note_stored_chunk(oldest.place, oldest.len);
+        }
         self.tend_garbage(fx);
         Ok(answer.map(drop))
     }
@@ -282,10 +284,7 @@ impl Thread {
 
     pub fn hear_of_chunks(&mut self, command: ChunkCommand, fx: &mut Effects) {
         match (command, &mut self.system.chunks) {
-            (ChunkCommand::Room { free_bytes }, _) => {
-                let answer = &mut self.system.additions.storage_limit.answer;
-                *answer = answer.and(Some(Poll::Ready(free_bytes)));
-            }
+            (ChunkCommand::Room { free_bytes }, _) => self.system.v4.storage.hear(free_bytes),
             (_, None) => return,
             (ChunkCommand::Stored { answers, horizon }, Some(chunks)) => {
                 chunks.cache.hear(answers, horizon)
@@ -299,7 +298,7 @@ impl Thread {
 
     /// A move has been called off, and the node has forgotten what it was asked.
     pub fn repeat_chunk_requests(&mut self) {
-        self.system.additions.storage_limit.answer = None;
+        self.system.v4.storage.forget_request();
         if let Some(chunks) = &mut self.system.chunks {
             chunks.cache.repeat();
             chunks.loads.clear();
@@ -314,4 +313,10 @@ impl Thread {
     pub(in crate::thread) fn needed_chunks(&self) -> Needed {
         self.system.chunks.as_ref().map(|it| it.cache.needed()).unwrap_or_default()
     }
+}
+
+/// Leaves out the pages of zeros at the end.
+pub(super) fn len_without_zeros(bytes: &[u8]) -> usize {
+    let last_page = bytes.chunks(ZEROS.len()).rposition(|page| *page != ZEROS[..page.len()]);
+    last_page.map_or(0, |last| bytes.len().min((last + 1) * ZEROS.len()))
 }

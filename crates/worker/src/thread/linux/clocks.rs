@@ -7,6 +7,7 @@
 //! back would have to be slept again, so every [`NOTED_SLEEP_NS`] of sleep the clock is put in the log.
 
 use super::fibres::Awaited;
+use super::system_time::{CpuTime, Whose};
 use super::{Process, TICKS_PER_SECOND, fail};
 use crate::cpu::Reg;
 use crate::kernel::lease_clock;
@@ -30,7 +31,7 @@ pub struct Clocks {
     #[serde(skip)]
     origin_ns: Cell<u64>,
     /// When the sleep in hand ends.
-    wake_at_ns: Option<u64>,
+    pub(super) wake_at_ns: Option<u64>,
     /// The sleep that it has asked for since the clock was last noted. A replay counts the same.
     unnoted_ns: u64,
     /// The sleep that it has begun since it last had its log sent to its holders.
@@ -142,6 +143,7 @@ impl Thread {
         const TICK_NS: u64 = SECOND_NS / TICKS_PER_SECOND;
         // One entry holds both, because a call that blocked between two would log the first twice.
         const CPU_BITS: u32 = 28;
+        let own = self.behaves_as(Behaviour::V4).then(|| self.own_cpu_time(fx)).transpose()?;
         let clocks = &self.state.process.clocks;
         let now = (self.peek_ns() / TICK_NS) << CPU_BITS;
         let both =
@@ -151,21 +153,36 @@ impl Thread {
         let clocks = &mut self.state.process.clocks;
         clocks.cpu_ns = clocks.cpu_ns.max(cpu_ticks * TICK_NS);
         clocks.known_ns = clocks.known_ns.max(ticks * TICK_NS);
-        let children_ticks = match self.behaves_as(Behaviour::V3) {
-            true => self.system.processes.running.children_cpu_ns / TICK_NS,
+        let children = self.divide_childrens_time(match self.behaves_as(Behaviour::V3) {
+            true => self.system.processes.running.children_cpu_ns,
             false => 0,
-        };
-        self.put_if_wanted(into, &[cpu_ticks, 0, children_ticks, 0]).and(Ok(ticks))
+        });
+        let own = own.unwrap_or(CpuTime::new(cpu_ticks * TICK_NS, 0));
+        let all_ns = [own.user_ns, own.system_ns, children.user_ns, children.system_ns];
+        self.put_if_wanted(into, &all_ns.map(|ns| ns / TICK_NS)).and(Ok(ticks))
+    }
+
+    fn own_cpu_time(&mut self, fx: &mut Effects) -> Outcome<CpuTime> {
+        let whose = Whose::Process(self.system.processes.running.number);
+        self.divide_cpu_time(whose, self.state.process.clocks.cpu_ns, fx, Self::cpu_ns)
     }
 
     pub(super) fn getrusage(&mut self, who: i32, into: u64, fx: &mut Effects) -> Outcome {
-        let cpu_ns = match who {
-            libc::RUSAGE_CHILDREN => return self.put_usage(into, 0, 0),
-            libc::RUSAGE_THREAD => self.fibre_cpu_ns(self.fibre_id(), fx)?,
-            _ => self.cpu_ns(fx)?,
+        let time = match who {
+            libc::RUSAGE_CHILDREN => {
+                return self.put_usage(into, CpuTime::default(), 0, Default::default());
+            }
+            libc::RUSAGE_THREAD => {
+                let fibre = &self.state.process.fibres.running;
+                let read =
+                    |this: &mut Self, fx: &mut Effects| this.fibre_cpu_ns(this.fibre_id(), fx);
+                self.divide_cpu_time(Whose::Fibre(fibre.number), fibre.cpu_ns, fx, read)?
+            }
+            _ => self.own_cpu_time(fx)?,
         };
         let peak_bytes = self.note_own_peak();
-        self.put_usage(into, cpu_ns, peak_bytes)
+        let counts = self.system.v4.transfer_counts.of(self.system.processes.running.number);
+        self.put_usage(into, time, peak_bytes, counts)
     }
 
     pub(super) fn nanosleep(&mut self, flags: i32, time: u64, fx: &mut Effects) -> Outcome {

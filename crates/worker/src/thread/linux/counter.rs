@@ -25,6 +25,10 @@ pub enum Counter {
 }
 
 impl Counter {
+    pub(super) fn origin_ns(self) -> Option<u64> {
+        if let Self::Logged { origin_ns } = self { origin_ns } else { None }
+    }
+
     pub fn is_logged(self) -> bool {
         matches!(self, Self::Logged { .. })
     }

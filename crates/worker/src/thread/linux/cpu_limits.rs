@@ -7,6 +7,7 @@ use super::signals::Info;
 use super::timers::SECOND_NS;
 use crate::thread::{Outcome, Thread, ready};
 use serde::{Deserialize, Serialize};
+use tidewater_model::Behaviour;
 use tidewater_protocol::thread_io::Effects;
 
 /// Each look may take a preemption.
@@ -45,10 +46,16 @@ impl Thread {
         };
         match ready(self.io.try_observe(self.nearest_cpu_limit(), fx))? {
             NO_LIMIT => self.system.additions.cpu_check = CpuCheck::Never,
-            found @ IS_PAST.. => self.signal_cpu_limit(found as u32),
+            found @ IS_PAST.. => {
+                self.signal_cpu_limit(found as u32);
+                // However late this look came, the process gets to run its handler before the next.
+                if since_ns > 0 && self.behaves_as(Behaviour::V4) {
+                    self.system.additions.cpu_check = CpuCheck::At(since_ns + LEAST_WAIT_NS);
+                }
+            }
             left_ns => {
                 self.system.additions.cpu_check =
-                    CpuCheck::At(since_ns + left_ns.max(LEAST_WAIT_NS))
+                    CpuCheck::At(since_ns + (left_ns / self.cpus() as u64).max(LEAST_WAIT_NS))
             }
         }
         self.note_next_expiry();

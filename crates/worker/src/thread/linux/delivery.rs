@@ -4,15 +4,19 @@
 //! therefore keeps its memory until it is told not to deliver, which means that the directory has recorded a delivery.
 
 use super::Modes;
+use super::change_delivery::Changes;
 use super::names::Names;
 use super::tree::Node;
 use crate::thread::{Next, Thread};
+use std::collections::BTreeSet;
 use std::mem::swap;
 use tidewater_protocol::thread_io::Effects;
 
 /// What a delivery uses up.
 pub(in crate::thread) struct Undelivered {
     made: Names,
+    hidden: BTreeSet<String>,
+    changes: Changes,
     handed_over_bytes: u64,
     modes: Modes,
     next: Next,
@@ -24,6 +28,8 @@ impl Thread {
         let tree = &self.state.process.tree;
         self.undelivered = Some(Box::new(Undelivered {
             made: tree.made.clone(),
+            hidden: tree.hidden.clone(),
+            changes: tree.layer.changes.clone(),
             handed_over_bytes: tree.handed_over_bytes,
             modes: self.modes.clone(),
             next: Next::Stop,
@@ -32,7 +38,7 @@ impl Thread {
         self.state.next = Next::Deliver;
     }
 
-    /// 7a560f1 captured threads in mid-delivery. Such a one begins again too, unless files have
+    /// 0.1.0 captured threads in mid-delivery. Such a one begins again too, unless files have
     /// left, whose names it has lost. Then the controllers keep what it had delivered.
     pub fn rewind_old_delivery(&mut self, fx: &Effects) {
         if !matches!(self.state.next, Next::Deliver) {
@@ -52,6 +58,8 @@ impl Thread {
         let Some(other) = &mut self.undelivered else { return };
         let tree = &mut self.state.process.tree;
         swap(&mut tree.made, &mut other.made);
+        swap(&mut tree.hidden, &mut other.hidden);
+        swap(&mut tree.layer.changes, &mut other.changes);
         swap(&mut tree.handed_over_bytes, &mut other.handed_over_bytes);
         swap(&mut self.modes, &mut other.modes);
         swap(&mut self.state.next, &mut other.next);

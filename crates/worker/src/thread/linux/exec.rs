@@ -18,7 +18,7 @@ use super::proc_files::Command;
 use super::shared_mappings::SharedMapping;
 use super::{fail, tree::Node};
 use crate::cpu::Registers;
-use crate::program::{BadProgram, HEAD_BYTES, Image, STACK_GAP_BYTES, Segment};
+use crate::program::{BadProgram, HEAD_BYTES, Image, STACK_GAP_BYTES, Segment, headers_place};
 use crate::space::{Access, FixedRange};
 use crate::thread::{Next, Outcome, Stop, Thread, start::Start};
 use std::io;
@@ -235,7 +235,8 @@ impl Thread {
     }
 
     fn find_executable(&mut self, path: &str, fx: &mut Effects) -> Outcome<(String, Node)> {
-        let real = self.real_path(&self.state.process.tree.current_folder, path, true)?;
+        let folder = self.state.process.tree.current_folder.clone();
+        let real = self.real_path(&folder, path, true)?;
         let found = self.follow(&real);
         self.note_search(path, found.is_ok());
         let node = found?;
@@ -249,14 +250,26 @@ impl Thread {
             self.check_not_being_written(file)?;
             self.make_resident(file, u64::MAX, fx)?;
         }
+        self.require_contents(&node)?;
         Ok((real, node))
     }
 
     fn check_executable(&mut self, path: String, node: Node) -> Outcome<Executable> {
         let file_bytes = self.node_len(&node);
-        let mut parse = |len| Image::parse_head(&self.copy_of(&node, 0..len), file_bytes);
-        // The headers are nearly always in the first page.
-        match parse(PAGE_BYTES).or_else(|_| parse(HEAD_BYTES as u64)) {
+        let head = self.copy_of(&node, 0..PAGE_BYTES);
+        let place = Some(headers_place(&head))
+            .filter(|it| it.end <= HEAD_BYTES as u64 || self.behaves_as(Behaviour::V4));
+        match Image::parse_parts(&head, &self.copy_of(&node, place.unwrap_or_default()), file_bytes)
+        {
+            // A shell would go on as if the command had failed.
+            Ok(Image { fixed_base: Some(_), .. })
+                if !self.program.job.spec.has_fixed_programs() && self.view().is_some() =>
+            {
+                let reason = format!(
+                    "it executes {path}, which is linked at a fixed address; name that with --with"
+                );
+                Err(Stop::Exit(Exit { status: STATUS_CANNOT_EXECUTE, reason: Some(reason) }))
+            }
             Ok(Image { fixed_base: Some(_), .. })
                 if !self.program.job.spec.has_fixed_programs() =>
             {
@@ -290,7 +303,12 @@ impl Thread {
         let bytes = self.copy_of(&program.node, place);
         let path = std::ffi::CStr::from_bytes_until_nul(&bytes).ok().map(|path| path.to_str());
         let Some(Ok(path)) = path else { return fail(libc::ENOEXEC) };
-        let (real, node) = self.find_executable(path, fx)?;
+        let found = self.find_executable(path, fx);
+        if self.view().is_some() && matches!(found, Err(Stop::Errno(libc::ENOENT))) {
+            let program = &program.path;
+            self.notice("execve", || format!("it cannot execute {program}: there is no {path}"));
+        }
+        let (real, node) = found?;
         match self.check_executable(real, node) {
             Ok(loader) if loader.image.fixed_base.is_none() => Ok(Some(loader)),
             _ => fail(libc::ELIBBAD),
@@ -311,7 +329,12 @@ impl Thread {
             self.space.unmap(pages.clone())?;
             self.space.map(pages.clone(), Access::PLAIN)?;
             let lead = segment.memory.start % PAGE_BYTES;
-            let len = lead + segment.file_bytes();
+            let shown = segment.shown(self.node_len(&file.node));
+            let len = if self.behaves_as(Behaviour::V4) {
+                shown.end - shown.start
+            } else {
+                lead + segment.file_bytes()
+            };
             self.read_node(&file.node, segment.file.start - lead, pages.start, len)?;
             let zeros_start = pages.start + len.next_multiple_of(PAGE_BYTES);
             self.space.protect(pages.start..zeros_start, Access { lasting: true, ..access })?;

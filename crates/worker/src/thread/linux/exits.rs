@@ -89,6 +89,11 @@ impl Thread {
         Ok(())
     }
 
+    pub(super) fn is_grace_over(&self) -> bool {
+        let until_ns = self.system.additions.failure.as_ref().and_then(|it| it.until_ns);
+        until_ns.is_some_and(|ns| ns <= self.peek_ns())
+    }
+
     /// A turn has ended. Says whether it was the last that a failure allows.
     pub(super) fn use_up_grace(&mut self, now_ns: u64) -> bool {
         let Some(failure) = &mut self.system.additions.failure else { return false };
@@ -115,6 +120,7 @@ impl Thread {
         self.send_death_signals(number);
         let processes = &mut self.system.processes;
         self.system.additions.peaks.retain(|number, _| processes.get(*number).is_some());
+        self.system.v4.transfer_counts.keep_only(processes);
         let is_unclaimed = |it: &Member| it.parent == Some(number) && it.life == Life::Ended;
         let mut forgotten = processes.others.extract_if(.., |_, it| is_unclaimed(it)).count();
         processes.others.values_mut().for_each(|it| _ = it.parent.take_if(|it| *it == number));
@@ -264,11 +270,14 @@ format!("its first process has exited, so others that were still {doing} were en
             return self.wait(Awaited::Child, timeout, RESTART, fx).and(Ok(None));
         };
         let (number, mut cpu_ns) = (child.number, child.context.cpu_ns + child.children_cpu_ns);
+        let system_ns = self.system_ns_of_child(number, fx)?;
         if usage != 0 || self.behaves_as(Behaviour::V3) {
             cpu_ns = ready(self.io.try_observe(cpu_ns, fx))?;
         }
+        let time = super::system_time::CpuTime::new(cpu_ns, system_ns);
         if usage != 0 {
-            self.put_usage(usage, cpu_ns, self.peak_with_children(number))?;
+            let counts = self.system.v4.transfer_counts.with_children(number);
+            self.put_usage(usage, time, self.peak_with_children(number), counts)?;
         }
         let processes = &mut self.system.processes;
         if options & libc::WNOWAIT == 0 {
@@ -276,8 +285,10 @@ format!("its first process has exited, so others that were still {doing} were en
             if processes.get_mut(number).life == Life::Ended {
                 processes.others.remove(&number);
                 processes.running.children_cpu_ns += cpu_ns;
+                self.system.v4.transfer_counts.inherit(processes.running.number, number);
                 self.space.add_overhead(-(OVERHEAD_BYTES as i64));
                 self.inherit_peak(number);
+                self.inherit_system_time(number, time.system_ns);
             }
         }
         Ok(Some((number, status)))

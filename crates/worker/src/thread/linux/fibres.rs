@@ -6,8 +6,11 @@
 //! calls. Any other call that blocks, blocks all, but see `receiving`. It also ends in a loop that only another fibre can end: see `spinning`.
 //! The one exception is a turn that lasts too long, which is never replayed: see `preemption`.
 //!
+//! In a job with `--cpus` they run in [`parallel`](super::parallel) instead, and only wait and wake as here.
+//!
 //! The running fibre's registers are the thread's. The others' are here, and so in the record.
 
+use super::parallel::Activity;
 use super::preemption::{TimeSlice, Watched};
 use super::processes::Life;
 use super::receiving::Deadline;
@@ -18,7 +21,7 @@ use crate::cpu::{Reg, Registers};
 use crate::space::{BadAddress, Space};
 use crate::thread::{Next, Outcome, Stop, Thread};
 use serde::{Deserialize, Serialize};
-use std::{collections::VecDeque, mem};
+use std::{collections::VecDeque, mem, time::Duration};
 use syscalls::Sysno;
 use tidewater_model::{Behaviour, EXTENT_SPACE};
 use tidewater_protocol::thread_io::Effects;
@@ -61,6 +64,8 @@ pub struct Fibres {
     /// When the first of the [timers](super::timers) expires.
     #[serde(skip)]
     pub(super) expiry_ns: Option<u64>,
+    #[serde(skip)]
+    pub(super) are_parallel: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -101,6 +106,11 @@ pub(super) struct Fibre {
     has_made_way: bool,
     #[serde(skip)]
     pub task: Task,
+    /// These two are for fibres that run in parallel.
+    #[serde(skip)]
+    pub activity: Activity,
+    #[serde(skip)]
+    pub run_time: Duration,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -138,9 +148,19 @@ impl Fibres {
         all.find(|fibre| u64::from(fibre.number) == number).filter(|_| self.started > 0)
     }
 
-    /// Whether the running fibre has to take turns: with another, or with a timer.
+    /// Whether the running fibre has to take turns: with another, or with a timer. One of a thread of several cores always waits as if so.
     pub fn are_several(&self) -> bool {
-        !self.others.is_empty() || self.expiry_ns.is_some()
+        !self.others.is_empty() || self.expiry_ns.is_some() || self.are_parallel
+    }
+
+    /// When each wait ends at the latest, and when the first timer expires.
+    pub(super) fn timeouts(&self) -> impl Iterator<Item = u64> {
+        self.all().filter_map(|fibre| fibre.wait?.until_ns).chain(self.expiry_ns)
+    }
+
+    pub(super) fn begin_parallel_turn(&mut self) {
+        (self.leaving, self.calls) = (None, 0);
+        (self.running.is_cut_short, self.running.has_looked_in_vain) = (false, false);
     }
 
     /// Whether the running process has another.
@@ -338,7 +358,7 @@ impl Fibre {
         new
     }
 
-    fn time_out(&mut self, registers: &mut Registers, now_ns: u64) {
+    pub fn time_out(&mut self, registers: &mut Registers, now_ns: u64) {
         let due = self.wait.take_if(|wait| wait.until_ns.is_some_and(|ns| ns <= now_ns));
         self.has_timed_out |= due.is_some();
         match due.map(|wait| wait.on) {
@@ -393,9 +413,7 @@ impl Thread {
         self.note_starved_fibres()?;
         let has_favour = self.decide_favour(fx)?;
         let fibres = &self.state.process.fibres;
-        let timeouts = fibres.all().filter_map(|fibre| fibre.wait?.until_ns);
-        let (first_timeout, has_timers) =
-            (timeouts.chain(fibres.expiry_ns).min(), fibres.expiry_ns.is_some());
+        let (first_timeout, has_timers) = (fibres.timeouts().min(), fibres.expiry_ns.is_some());
         let any_is_ready = fibres.all().any(|fibre| fibre.wait.is_none());
         let now_ns = match (first_timeout, any_is_ready) {
             (None, true) => 0,
@@ -454,6 +472,9 @@ impl Thread {
 
     pub(in crate::thread) fn begin_turn(&mut self, fx: &mut Effects) -> Outcome<()> {
         self.put_memory_in_place(fx)?;
+        if self.behaves_as(Behaviour::V4) {
+            self.refresh_views(fx)?;
+        }
         self.begin_time_slice();
         self.expect_stores_to_files();
         let fibre = &self.state.process.fibres.running;
@@ -499,6 +520,7 @@ impl Thread {
             if !has_made_way {
                 // Many of them may only need a turn to end, so the call is made again after that.
                 (fibres.running.has_made_way, fibres.leaving) = (true, Some(Leaving::ForNow));
+                self.go_last_if_parallel();
                 self.state.registers[Reg::Rip] -= SYSCALL_INSTRUCTION_BYTES;
                 return Ok(Sysno::clone.id() as u64);
             }
@@ -553,7 +575,7 @@ impl Thread {
         let Fibre { number, robust_list, id_address, .. } = self.state.process.fibres.running;
         self.release_mutexes(number, robust_list)?;
         // As on Linux, a bad address is ignored.
-        if self.space.put(id_address, &[0; 4]).is_ok() {
+        if self.space.update_u32(id_address, |_| 0).is_ok() {
             self.wake_sharers(id_address, None, usize::MAX);
         }
         self.state.process.fibres.leaving = Some(Leaving::ForGood);
@@ -570,6 +592,7 @@ impl Thread {
 
     /// Ends those of the running process, which must still have its memory.
     pub(super) fn end_other_fibres(&mut self) -> Outcome<()> {
+        self.forget_siblings();
         let Fibres { running, others, .. } = &mut self.state.process.fibres;
         let ended: VecDeque<_>;
         (ended, *others) =
@@ -597,7 +620,8 @@ impl Thread {
     /// Tells which fibres see the same memory at `word` as the running one.
     pub(super) fn sharers_of(&self, word: u64) -> impl Fn(&Fibre) -> bool + use<> {
         let processes = &self.system.processes;
-        let is_shared = self.shared_mapping(&(word..word.saturating_add(1))).is_some();
+        let is_shared = self.shared_mapping(&(word..word.saturating_add(1))).is_some()
+            || self.original_address(word) != word;
         let apart = processes
             .others
             .values()
@@ -607,7 +631,7 @@ impl Thread {
     }
 
     fn wake_sharers(&mut self, word: u64, value: Option<u32>, most: usize) -> u64 {
-        let shares = self.sharers_of(word);
+        let (shares, word) = (self.sharers_of(word), self.original_address(word));
         self.state.process.fibres.wake(word, value, most, shares)
     }
 
@@ -622,13 +646,13 @@ impl Thread {
     ) -> Outcome {
         match operation & libc::FUTEX_CMD_MASK {
             command @ (libc::FUTEX_WAIT | libc::FUTEX_WAIT_BITSET) => {
-                if self.space.bytes(word, 4)? != value.to_le_bytes() {
+                if self.space.load_u32(word)? != value {
                     return fail(libc::EAGAIN);
                 }
                 let time_ns = self.futex_timeout(operation, timeout)?;
                 self.state.process.fibres.running.waited_at = value;
                 self.wait_as_fibre(
-                    Awaited::Futex(word),
+                    Awaited::Futex(self.original_address(word)),
                     time_ns,
                     command == libc::FUTEX_WAIT_BITSET,
                     fx,
@@ -666,8 +690,8 @@ impl Thread {
 
 /// `None` if it has been unmapped, as a lock may be once it is released.
 pub(super) fn futex_value(space: &Space, word: u64) -> Outcome<Option<u32>> {
-    match space.bytes(word, 4) {
+    match space.load_u32(word) {
         Err(BadAddress::Forbidden) => Ok(None),
-        bytes => Ok(Some(u32::from_le_bytes(bytes?.as_chunks().0[0]))),
+        value => Ok(Some(value?)),
     }
 }

@@ -30,6 +30,8 @@ pub(super) enum Stores {
     Watched,
     Made,
     Unknown,
+    /// It [cannot be told](super::unwatched_views), and the file has changed.
+    InDoubt,
 }
 
 impl Stores {
@@ -44,7 +46,7 @@ impl Stores {
 }
 
 impl FileCopy {
-    fn part(&self, range: &Range<u64>) -> Option<Self> {
+    pub fn part(&self, range: &Range<u64>) -> Option<Self> {
         let range = self.range.start.max(range.start)..self.range.end.min(range.end);
         (!range.is_empty()).then(|| Self {
             offset: self.offset + (range.start - self.range.start),
@@ -86,6 +88,14 @@ impl Copies {
             self.0.extend(touched.iter().filter_map(|it| it.part(&rest)));
         }
         touched.iter().filter_map(|it| it.part(gone)).collect()
+    }
+
+    pub fn replace(&mut self, old: &Node, new: &Node) {
+        self.0.iter_mut().filter(|it| it.node == *old).for_each(|it| it.node = new.clone());
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &FileCopy> {
+        self.0.iter()
     }
 
     pub fn within(&self, address_space: u64, range: Range<u64>) -> impl Iterator<Item = FileCopy> {
@@ -132,6 +142,8 @@ impl Thread {
     pub(super) fn forget_copies(&mut self, range: &Range<u64>) {
         let id = self.system.address_spaces.running.id;
         self.system.additions.copies.unmap(id, range);
+        self.system.v4.page_hashes.forget(id, range);
+        self.system.v4.mapped_inputs.unmap(id, range);
         if self.system.additions.private_views.unmap(id, range) {
             self.update_guards_within(range.clone());
         }

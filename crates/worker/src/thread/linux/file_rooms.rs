@@ -15,12 +15,11 @@ impl Thread {
         self.require(0, u64::MAX)?;
         self.keep_room(file, end);
         self.make_resident(file, end, fx)?;
-        let (blocks, spaces) =
-            (&self.state.process.tree.contents[&file].blocks, &self.system.address_spaces);
+        let blocks = &self.state.process.tree.contents[&file].blocks;
         let blocks = &blocks[..self.state.process.tree.contents[&file].pieces(0..end).count()];
         let held_bytes: u64 = blocks.iter().map(|it| it.len()).sum();
         let (first, len) = (blocks.first().map(|it| it.addresses()), held_bytes.max(end));
-        let (count, is_pinned) = match blocks.iter().rposition(|it| spaces.has_mapped(it)) {
+        let (count, is_pinned) = match blocks.iter().rposition(|it| self.system.has_mapped(it)) {
             Some(1..) => return Ok(()),
             last_mapped => (blocks.len(), last_mapped.is_some()),
         };
@@ -62,7 +61,7 @@ impl Thread {
         self.give_up_room(file);
         let len = self.mappable_bytes(file).max(end);
         let first = self.state.process.tree.contents[&file].blocks.first();
-        if let Some(first) = first.filter(|it| self.system.address_spaces.has_mapped(it))
+        if let Some(first) = first.filter(|it| self.system.has_mapped(it))
             && let Some(room) =
                 self.space.keep_free(first.addresses().end..first.addresses().start + len)
         {

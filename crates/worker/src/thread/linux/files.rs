@@ -89,6 +89,10 @@ impl Descriptors {
         self.close_on_exec.clone()
     }
 
+    pub fn replace(&mut self, old: &Node, new: &Node) {
+        self.open.values_mut().filter(|it| it.node == *old).for_each(|it| it.node = new.clone());
+    }
+
     pub fn follow_rename(&mut self, from: &str, to: &str) {
         for file in self.open.values_mut() {
             if let Node::Folder(path) = &mut file.node
@@ -230,12 +234,12 @@ impl Thread {
 
     /// Frees a written file or an object that has no name, descriptor or mapping.
     pub(super) fn free_if_unreachable(&mut self, node: &Node, fx: &mut Effects) -> Outcome<()> {
-        let (process, spaces) = (&self.state.process, &self.system.address_spaces);
+        let process = &self.state.process;
         let is_nameless = match node {
             Node::Written(file) => (process.tree.contents.get(file)).is_some_and(|it| {
                 !it.named
                     && !self.system.additions.private_views.all.show(*file, &(0..u64::MAX))
-                    && !it.blocks.iter().any(|block| spaces.has_mapped(block))
+                    && !it.blocks.iter().any(|block| self.system.has_mapped(block))
             }),
             Node::Object(_) => self.modes.names(node) == 0,
             _ => false,
@@ -248,8 +252,9 @@ impl Thread {
             self.io.note_changed_file();
             let removed = self.state.process.tree.contents.remove(&file);
             self.return_storage(removed.map_or(0, |it| it.len), fx);
-            self.system.additions.holes.0.remove(&file);
-            self.system.additions.made_resident.remove(&file);
+            self.forget_holes(file);
+            self.forget_storage_of(file);
+            self.system.v4.proc_copies.remove(&file);
         } else if let Node::Object(id) = *node {
             self.free_object(id)?;
         }
@@ -380,12 +385,21 @@ impl Thread {
         Ok(0)
     }
 
-    pub(super) fn lseek(&mut self, descriptor: u64, offset: i64, whence: i32) -> Outcome {
+    pub(super) fn lseek(
+        &mut self,
+        descriptor: u64,
+        offset: i64,
+        whence: i32,
+        fx: &mut Effects,
+    ) -> Outcome {
         let node = self.usable_file(descriptor)?.node.clone();
         if self.is_event_source(&node) {
             return Ok(0);
         } else if self.is_pipe(&node) {
             return fail(libc::ESPIPE);
+        }
+        if (offset, whence) == (0, libc::SEEK_SET) {
+            self.renew_proc_file(&node, fx)?;
         }
         let (from, offset) = match whence {
             libc::SEEK_SET => (0, offset),
@@ -428,7 +442,9 @@ impl Thread {
     pub(super) fn node_len(&self, node: &Node) -> u64 {
         match node {
             Node::Input(nth) => self.program.files.inputs.len(*nth),
-            Node::Written(file) => self.state.process.tree.contents[file].len,
+            Node::Written(file) => {
+                self.bytes_before_tail(*file) + self.state.process.tree.contents[file].len
+            }
             Node::Link { target, .. } => target.len() as u64,
             _ => 0,
         }

@@ -2,7 +2,9 @@
 
 use super::fail;
 use super::tree::{self, JOB_FOLDER, Node, PROGRAM_PATH, SCRATCH_FOLDER, SHARED_MEMORY_FOLDER};
+use super::view::{Obstacle, is_scratch};
 use crate::thread::{Outcome, Stop, Thread, ready};
+use crate::view_files::is_viewed;
 use tidewater_model::Behaviour;
 use tidewater_model::api::OutputFile;
 use tidewater_protocol::thread_io::Effects;
@@ -17,8 +19,6 @@ pub(super) const LONGEST_PATH_BYTES: usize = Stream::LONGEST_NAME_BYTES;
 pub(super) const REMOVED: char = '\0';
 const LONGEST_PART_BYTES: usize = 255;
 const CHANGING_AN_INPUT: &str = "changing an input in place, or appending to one,";
-/// Names are in the record, which is not charged.
-pub(super) const MOST_NAMES: usize = 4096;
 /// Those of `open` that last.
 const KEPT_FLAGS: i32 =
     libc::O_ACCMODE | libc::O_APPEND | libc::O_CLOEXEC | libc::O_NONBLOCK | libc::O_PATH;
@@ -95,6 +95,7 @@ impl Thread {
             Ok(node) if (writes || truncates) && self.is_busy_at(&node, &path) => {
                 return fail(libc::ETXTBSY);
             }
+            Ok(Node::Input(id)) if is_viewed(id) => self.open_viewed(id, flags, fx)?,
             // The thread's own file then hides the input, as when a case's folder has old results.
             Ok(input @ Node::Input(_)) if truncates => {
                 self.check_can_make(&path, fx)?;
@@ -118,13 +119,27 @@ impl Thread {
                 self.set_len(file, 0, fx)?;
                 Node::Written(file)
             }
+            Ok(node @ Node::Written(_))
+                if flags & libc::O_ACCMODE != libc::O_WRONLY && !has(libc::O_PATH) =>
+            {
+                self.require_whole(&node).and(Ok(node))?
+            }
             Ok(Node::Object(id)) if !has(libc::O_PATH) => return self.open_pipe(id, flags, fx),
             Ok(Node::ProcFile) if writes => return fail(libc::EACCES),
             Ok(Node::ProcFile) => self.copy_proc_file(&path, fx)?,
             Ok(node) => node,
             Err(_) if has(libc::O_CREAT) => {
                 self.check_can_make(&path, fx)?;
-                self.create(path.clone(), mode)?
+                let node = self.create(path.clone(), mode)?;
+                if let Node::Written(file) = node
+                    && flags & (libc::O_APPEND | libc::O_TRUNC | libc::O_EXCL) == libc::O_APPEND
+                {
+                    self.note_appending(file, &path);
+                }
+                node
+            }
+            Err(missing) if self.view().is_some() && !self.is_writable(&path) => {
+                return Err(missing);
             }
             Err(missing) => {
                 if self.is_writable(&path) {
@@ -200,6 +215,9 @@ impl Thread {
 
     /// A loader or a shell tries one folder after another, so a name that it finds in the end was not missed.
     pub(super) fn note_search(&mut self, path: &str, is_found: bool) {
+        if self.view().is_some() {
+            return;
+        }
         let missed = &mut self.state.process.tree.last_missed;
         if is_found {
             missed.take_if(|missed| missed.rsplit('/').next() == path.rsplit('/').next());
@@ -217,6 +235,14 @@ impl Thread {
                 1 => "",
                 _ => ", and never one that another rank wrote: send that in a message",
             };
+            if self.view().is_some() {
+                if let Some(why) = self.why_missed(&path) {
+                    self.notice_at_once("missed", || {
+                        format!("before it failed, it could not find {path:?}. {why}")
+                    });
+                }
+                return;
+            }
             let shipped = match self.executable {
                 Some(_) => ", what --with and --image ship,",
                 None => "",
@@ -233,8 +259,10 @@ impl Thread {
     /// Programs often try another way after such a refusal, so this is said only at the end.
     pub(in crate::thread) fn explain_refused_file(&mut self) {
         if let Some(path) = self.state.process.tree.last_refused.take() {
-            self.notice_at_once("refused", || {
-                format!("it could not open {path} for writing, since an input cannot be changed in place")
+            let has_view = self.view().is_some();
+            self.notice_at_once("refused", || match has_view {
+                true => format!("it could not change {path}, since that folder is read-only to a job"),
+                false => format!("it could not open {path} for writing, since an input cannot be changed in place"),
             });
         }
     }
@@ -270,8 +298,15 @@ impl Thread {
         self.check_flags(flags, libc::AT_REMOVEDIR)?;
         let is_dot = self.read_path(path.1)?.trim_end_matches('/').rsplit('/').next() == Some(".");
         let (path, tree) = (self.name_to_remove(path)?, flags & libc::AT_REMOVEDIR != 0);
+        let node = self.find(&path)?;
+        if matches!(node, Node::Folder(_)) == tree && !is_dot {
+            self.require_names(&path)?;
+            if !tree || self.list(&path).is_empty() {
+                self.adopt(&path, fx)?;
+            }
+        }
         let is_own = self.state.process.tree.made.contains_key(&path);
-        match (self.find(&path)?, tree) {
+        match (node, tree) {
             (Node::Folder(_), false) => fail(libc::EISDIR),
             (Node::Folder(_), true) if is_dot => fail(libc::EINVAL),
             (Node::Folder(_), true) if !self.list(&path).is_empty() => fail(libc::ENOTEMPTY),
@@ -284,6 +319,7 @@ impl Thread {
             }
             (Node::Link { .. }, false) if self.program.files.inputs.tree.get(&path).is_some() => {
                 self.state.process.tree.hide_input(&path, &self.program.files.inputs);
+                self.note_modified_since_v4(Node::Folder(tree::join(&path, "..")));
                 Ok(0)
             }
             (Node::Folder(_), true)
@@ -297,6 +333,7 @@ impl Thread {
             (Node::Input(_), false)
                 if self.is_writable(&path) && self.behaves_as(Behaviour::V2) =>
             {
+                self.note_changed_at(&path);
                 self.state.process.tree.hide_input(&path, &self.program.files.inputs);
                 if self.behaves_as(Behaviour::V3) {
                     self.note_changed_name(&path);
@@ -312,8 +349,10 @@ impl Thread {
         let must_be_folder = self.read_path(to.1)?.ends_with('/');
         let (from, to) = self.names_to_move(from, to, 0)?;
         let is_folder = matches!(self.find(&from)?, Node::Folder(_));
-        if !self.state.process.tree.made.contains_key(&from) {
+        if !self.state.process.tree.made.contains_key(&from) && self.view().is_none() {
             return self.unsupported("renaming an input", libc::EACCES);
+        } else if is_folder && matches!(self.find(&to), Ok(Node::Folder(_))) {
+            self.require_names(&to)?;
         }
         match (self.find(&to), is_folder) {
             (_, false) if must_be_folder => return fail(libc::ENOTDIR),
@@ -326,18 +365,26 @@ impl Thread {
             (Ok(Node::Written(_) | Node::Input(_) | Node::Link { .. } | Node::Object(_)), true) => {
                 return fail(libc::ENOTDIR);
             }
-            (Ok(other), false) if self.are_twins(&self.state.process.tree.made[&from], &other) => {
+            (Ok(other), false) if self.are_twins(&self.find(&from)?, &other) => {
                 return Ok(0);
             }
             (Ok(_), false) if self.state.process.tree.made.contains_key(&to) => {}
-            (Ok(Node::Link { .. }), _) if !to.starts_with(JOB_FOLDER) => return fail(libc::EROFS),
-            _ => self.check_can_make(&to, fx)?,
+            (Ok(Node::Link { .. }), _) if !to.starts_with(JOB_FOLDER) && self.view().is_none() => {
+                return fail(libc::EROFS);
+            }
+            _ => self.check_can_name(&to, fx)?,
         }
+        self.adopt_all(&from, fx)?;
+        self.adopt(&to, fx)?;
         let tree = &self.state.process.tree;
-        if tree.longest_below(&from) + to.len() >= LONGEST_PATH_BYTES {
+        if !tree.made.contains_key(&from) {
+            return fail(libc::EACCES);
+        } else if tree.longest_below(&from) + to.len() >= LONGEST_PATH_BYTES {
             return fail(libc::ENAMETOOLONG);
         }
+        self.copy_up_to_rename(&from, &to, fx)?;
         self.charge_rename(&from, &to, fx)?;
+        self.draw_for_renames(&[(&from, &to)], fx)?;
         self.stop_hiding_from_listings(&from);
         if self.find(&to).is_err() {
             self.hide_from_listings(&to);
@@ -346,6 +393,7 @@ impl Thread {
         self.state.process.tree.hide_input(&to, &self.program.files.inputs);
         self.move_name(&from, &to);
         self.note_changed_name(&from);
+        self.note_changed_at(&to);
         Ok(0)
     }
 
@@ -353,6 +401,11 @@ impl Thread {
         match self.lookup(path, 0)? {
             node @ Node::Written(_) if self.is_being_run(&node) => fail(libc::ETXTBSY),
             Node::Written(file) => self.set_len(file, len, fx),
+            Node::Input(id) if is_viewed(id) => {
+                self.check_may_write(id)?;
+                let file = self.copy_up(id, len, fx)?;
+                self.set_len(file, len, fx)
+            }
             Node::Input(_) => self.unsupported(CHANGING_AN_INPUT, libc::EACCES),
             Node::Folder(_) if self.behaves_as(Behaviour::V3) => fail(libc::EISDIR),
             _ if self.behaves_as(Behaviour::V3) => fail(libc::EINVAL),
@@ -397,6 +450,7 @@ impl Thread {
     fn forget_name(&mut self, path: &str, fx: &mut Effects) -> Outcome {
         self.io.note_changed_file();
         self.note_changed_name(path);
+        self.note_changed_at(path);
         match self.state.process.tree.made.remove(path) {
             Some(node @ (Node::Written(_) | Node::Object(_))) => {
                 let has_another = self.discount_name(&node);
@@ -405,6 +459,8 @@ impl Thread {
                 }
                 self.free_if_unreachable(&node, fx)?;
             }
+            // It may still be open.
+            Some(node @ Node::Input(_)) => _ = self.discount_name(&node),
             Some(node) => {
                 self.forget_attributes(&node);
                 if matches!(node, Node::Folder(_)) && self.behaves_as(Behaviour::V3) {
@@ -418,11 +474,18 @@ impl Thread {
 
     /// Must come before anything is put at `path`.
     pub(super) fn record_files_in(&mut self, path: &str, fx: &mut Effects) -> Outcome<()> {
-        let is_delivered = tree::delivered_name(path, &self.program.files.inputs).is_some();
+        let inputs = &self.program.files.inputs;
+        let is_delivered = match inputs.view {
+            Some(_) => !is_scratch(path, inputs),
+            None => tree::delivered_name(path, inputs).is_some(),
+        };
         if is_delivered { ready(self.io.try_record_files(fx)) } else { Ok(()) }
     }
 
     fn is_writable(&self, path: &str) -> bool {
+        if let Some(view) = self.view() {
+            return self.may_change_name(path, view);
+        }
         path.starts_with(JOB_FOLDER)
             || path.starts_with(SCRATCH_FOLDER)
             || path.starts_with(SHARED_MEMORY_FOLDER) && self.behaves_as(Behaviour::V2)
@@ -433,11 +496,22 @@ impl Thread {
         [SCRATCH_FOLDER, SHARED_MEMORY_FOLDER].iter().any(|top| folder.starts_with(top))
             && !self.state.process.tree.made.contains_key(folder)
             && self.behaves_as(Behaviour::V3)
+            && self.view().is_none()
     }
 
     pub(super) fn check_can_make(&mut self, path: &str, fx: &mut Effects) -> Outcome<()> {
+        self.check_can_name(path, fx)?;
+        self.draw_for_name(path, fx)
+    }
+
+    fn check_can_name(&mut self, path: &str, fx: &mut Effects) -> Outcome<()> {
         self.record_files_in(path, fx)?;
-        if !self.is_writable(path) {
+        if self.view().is_some() && !self.is_writable(path) {
+            let Node::Folder(_) = self.find(&tree::join(path, ".."))? else {
+                return fail(libc::ENOTDIR);
+            };
+            return self.refuse_change(path);
+        } else if !self.is_writable(path) {
             self.notice("write", || {
                 format!("it cannot write {path}: give a relative path, or one in /tmp")
             });
@@ -450,11 +524,9 @@ impl Thread {
                 });
                 fail(libc::EROFS)
             }
-            Node::Folder(_) if self.state.process.tree.made.len() < MOST_NAMES => {
-                self.charge_names(fx)
-            }
+            Node::Folder(_) if self.added_names() < self.most_names() => self.charge_names(fx),
             Node::Folder(_) => {
-                self.unsupported(&format!("making over {MOST_NAMES} files"), libc::ENOSPC)
+                self.unsupported(&format!("making over {} files", self.most_names()), libc::ENOSPC)
             }
             _ => fail(libc::ENOTDIR),
         }
@@ -537,25 +609,31 @@ impl Thread {
     /// The absolute path that `path` means in `folder`, through any links before its last part, and
     /// through that too if `follows_last`.
     pub(super) fn real_path(
-        &self,
+        &mut self,
         folder: &str,
         path: &str,
         follows_last: bool,
     ) -> Outcome<String> {
-        let mut folders = Vec::new();
-        let real = self.state.process.tree.real_path(
-            folder,
-            path,
-            follows_last,
-            &self.program.files.inputs,
-            &mut folders,
-        );
+        let (mut folders, mut links) = (Vec::new(), Vec::new());
+        let real = loop {
+            let (tree, inputs) = (&self.state.process.tree, &self.program.files.inputs);
+            match tree.real_path(folder, path, follows_last, inputs, (&mut folders, &mut links)) {
+                Ok(real) => break real,
+                Err(Obstacle::Denied) => return fail(libc::EACCES),
+                Err(Obstacle::Unasked(path)) => self.require_name(&path)?,
+                Err(Obstacle::Unlisted(folder)) => self.require_listing(&folder)?,
+            }
+            folders.clear();
+        };
+        real.iter().try_for_each(|it| self.check_not_hidden(it))?;
+        links.iter().for_each(|it| self.note_look_for_ranks(it));
         for folder in
             folders.iter().filter(|it| self.behaves_as(Behaviour::V3) && !it.ends_with(REMOVED))
         {
             let Node::Folder(_) = self.find(folder)? else { return fail(libc::ENOTDIR) };
         }
         let real = real.ok_or(Stop::Errno(libc::ELOOP))?;
+        self.check_usable(&real)?;
         if follows_last
             && real.ends_with("/exe")
             && let Some(executable) = self.read_proc_link(&real)
@@ -605,11 +683,12 @@ impl Thread {
     }
 
     /// [`tree::join`] drops each `.` and `..` and a last `/`, though they say that a name is a folder.
-    fn check_folders(&self, start: &str, path: &str) -> Outcome<()> {
+    fn check_folders(&mut self, start: &str, path: &str) -> Outcome<()> {
         for (at, _) in path.match_indices('/').filter(|&(at, _)| at > 0) {
             let is_dots = matches!(path[at + 1..].split('/').next(), Some("." | ".."));
             if is_dots || at + 1 == path.len() {
-                match self.find(&self.real_path(start, &path[..at], true)?) {
+                let real = self.real_path(start, &path[..at], true)?;
+                match self.find(&real) {
                     Ok(Node::Folder(_)) => {}
                     Ok(_) => return fail(libc::ENOTDIR),
                     Err(missing) if is_dots => return Err(missing),
@@ -623,10 +702,14 @@ impl Thread {
     pub(super) fn read_path(&mut self, address: u64) -> Outcome<String> {
         for len in 0..LONGEST_PATH_BYTES as u64 {
             if self.space.bytes(address.wrapping_add(len), 1)? == [0] {
-                return match str::from_utf8(self.space.bytes(address, len)?) {
+                let path = self.space.bytes(address, len)?.to_vec();
+                return match str::from_utf8(&path) {
                     Ok("") => fail(libc::ENOENT),
                     Ok(path) => Ok(path.into()),
-                    Err(_) => self.unsupported("a path that is not UTF-8", libc::EILSEQ),
+                    Err(_) => {
+                        self.check_not_in_view(&path)?;
+                        self.unsupported("a path that is not UTF-8", libc::EILSEQ)
+                    }
                 };
             }
         }

@@ -72,6 +72,7 @@ impl Thread {
         });
         if let Some(room) = room {
             self.fork_address_space(room)?;
+            self.begin_turn_in_memory(fx.now);
         }
         if has(CLONE_CHILD_SETTID) {
             let _ = self.space.put(own_copy, &(id as u32).to_le_bytes());

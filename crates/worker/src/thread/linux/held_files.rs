@@ -50,6 +50,16 @@ impl Thread {
         }
     }
 
+    /// Whether a descriptor of the running fibre's call has been closed while that waited.
+    pub(super) fn holds_a_closed_file(&self) -> bool {
+        let process = &self.state.process;
+        let files = self.system.additions.held_files.0.get(&process.fibres.running.number);
+        let is_open = |(&number, key): (&u32, _)| {
+            process.descriptors.key(number.into()).ok().as_ref() == Some(key)
+        };
+        !files.into_iter().flatten().all(is_open)
+    }
+
     /// Must come before each try at a call.
     pub(super) fn take_up_held_files(&mut self) {
         let process = &mut self.state.process;

@@ -133,6 +133,7 @@ impl Thread {
             (Some(_), Disposition::Ignore) => return,
             (Some(_), Disposition::Stop) => return self.stop_process(process, signal),
             (Some(_), Disposition::Terminate) => {
+                self.space.cpus.stop(|it| it.process == process);
                 self.system.processes.get_mut(process).life = Life::Killed(signal);
                 return self.state.process.fibres.wake_all(|it| it.task.process == process);
             }
@@ -154,7 +155,8 @@ impl Thread {
     }
 
     /// Ends the fibre's wait, so that it can run a handler.
-    fn interrupt(&mut self, number: u32, restarts: bool) {
+    pub(super) fn interrupt(&mut self, number: u32, restarts: bool) {
+        self.space.cpus.kick(|it| it.fibre == number);
         let fibres = &mut self.state.process.fibres;
         let (fibre, registers) = match fibres.others.iter_mut().find(|it| it.0.number == number) {
             Some((fibre, registers)) => (fibre, registers),
@@ -180,6 +182,7 @@ impl Thread {
 
     /// Each of its fibres begins to wait when it next has the turn.
     pub(super) fn stop_process(&mut self, process: u32, signal: i32) {
+        self.space.cpus.stop(|it| it.process == process);
         let life = &mut self.system.processes.get_mut(process).life;
         if std::mem::replace(life, Life::Stopped) == Life::Living {
             self.tell_parent(process, libc::W_STOPCODE(signal));

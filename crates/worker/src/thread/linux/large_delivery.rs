@@ -3,11 +3,13 @@
 //! A thread that exits first stores all that such files have in memory. What the disks refuse, and what a stopped
 //! thread has in memory, is delivered from there.
 
+use super::chunk_cache::len_without_zeros;
 use super::fail;
 use super::tree::{Node, delivered_name};
-use crate::thread::{Next, Outcome, Thread, ready};
+use crate::thread::{Outcome, Thread, ready};
 use std::collections::BTreeSet;
-use tidewater_protocol::chunks::{CHUNK_BYTES, MOST_FLUSHES, Place, Step};
+use tidewater_model::Behaviour;
+use tidewater_protocol::chunks::{CHUNK_BYTES, Place, Span, Step};
 use tidewater_protocol::thread_io::Effects;
 use tidewater_protocol::wire::control::Stream;
 
@@ -17,6 +19,7 @@ impl Thread {
     }
 
     pub(in crate::thread) fn store_before_delivery(&mut self, fx: &mut Effects) -> Outcome<()> {
+        self.note_last_stores()?;
         while let Some(file) = self.next_file_with_blocks() {
             self.begin_chunks(file, fx)?;
             let copied = self.copy_blocks_to_chunks(file, fx);
@@ -36,36 +39,20 @@ impl Thread {
         Ok(())
     }
 
-    /// What a delivery would send from memory, if the next flush were refused. The thread hears of that only when
-    /// it can begin no more of them. One more chunk is for the records' frames, and the program's last words.
-    pub(super) fn unstored_bytes(&self) -> u64 {
-        let files = BTreeSet::from_iter(self.files_to_deliver());
-        let is_any_large = files.iter().any(|&file| self.has_chunks(file));
-        let Some(chunks) = self.system.chunks.as_ref().filter(|_| is_any_large) else {
-            return self.reserved_storage_bytes();
-        };
-        let contents = self.files_to_deliver().map(|file| &self.state.process.tree.contents[&file]);
-        let in_blocks: u64 = contents.map(|it| it.len.min(it.capacity())).sum();
-        let frames = if matches!(self.state.next, Next::Exit(_)) {
-            files.iter().map(|&file| chunks.cache.dirty_frames(file)).sum()
-        } else {
-            let to_come = MOST_FLUSHES.min(self.most_frames());
-            chunks.cache.unflushed(|file| files.contains(&file)) + to_come
-        };
-        // Each further name of a file gets a copy of them.
-        let dirty = |file| if self.has_chunks(file) { chunks.cache.dirty_frames(file) } else { 0 };
-        let copies = self.files_to_deliver().map(dirty).sum::<usize>()
-            - files.iter().copied().map(dirty).sum::<usize>();
-        in_blocks + ((frames + copies) as u64 + 1) * CHUNK_BYTES
-    }
-
     fn files_to_store(&self) -> impl Iterator<Item = u64> {
-        self.files_to_deliver().filter(|&file| self.has_chunks(file))
+        self.delivered_files(|file| self.has_chunks(file))
     }
 
     pub(super) fn files_to_deliver(&self) -> impl Iterator<Item = u64> {
-        self.state.process.tree.made.iter().filter_map(|(path, node)| match *node {
-            Node::Written(file) if delivered_name(path, &self.program.files.inputs).is_some() => {
+        self.delivered_files(|_| true)
+    }
+
+    fn delivered_files(&self, is_wanted: impl Fn(u64) -> bool) -> impl Iterator<Item = u64> {
+        self.state.process.tree.made.iter().filter_map(move |(path, node)| match *node {
+            Node::Written(file)
+                if is_wanted(file)
+                    && delivered_name(path, &self.program.files.inputs).is_some() =>
+            {
                 Some(file)
             }
             _ => None,
@@ -133,7 +120,19 @@ impl Thread {
                 let frame = chunks.cache.memory(Place::at(file, rest.start)).expect("it is dirty");
                 let bytes = &self.space.block_mut(frame)[(rest.start % CHUNK_BYTES) as usize..];
                 let bytes = &bytes[..bytes.len().min((rest.end - rest.start) as usize)];
-                ready(self.io.try_write(&Stream::File(name.into()), bytes, fx))? as u64
+                // Clearing a part of a chunk draws no storage, though it brings all of it into memory.
+                let data_len = match self.program.job.behaviour >= Behaviour::V4 {
+                    true => len_without_zeros(bytes),
+                    false => bytes.len(),
+                };
+                if data_len == 0 {
+                    let hole = Span { first: None, skip: 0, len: bytes.len() as u64 };
+                    ready(self.io.try_write(&Stream::Spans(name.into()), &hole.encode(), fx))?;
+                    hole.len
+                } else {
+                    ready(self.io.try_write(&Stream::File(name.into()), &bytes[..data_len], fx))?
+                        as u64
+                }
             };
         }
         Ok(())

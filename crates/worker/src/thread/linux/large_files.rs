@@ -194,6 +194,7 @@ impl Thread {
         let (capacity, len) = (self.contents(file).capacity(), self.contents(file).len);
         let end = end.min(len).next_multiple_of(PAGE_BYTES);
         if end > capacity {
+            self.draw_for_blocks(file, end, fx)?;
             let outcome = self
                 .copy_to_new_block(file, capacity..end, fx)
                 .and_then(|()| self.keep_storage_of_chunks(file, capacity..end, fx));
@@ -203,7 +204,7 @@ impl Thread {
                 return outcome;
             }
             self.contents(file).blocks.extend(block);
-            self.note_made_resident(file);
+            self.note_made_resident(file, capacity..end);
             self.chunks().cache.discard(file, 0..end / CHUNK_BYTES);
         }
         if end.max(capacity) >= len { self.end_chunks(file, fx) } else { Ok(()) }

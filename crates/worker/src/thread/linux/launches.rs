@@ -4,7 +4,7 @@
 //! takes it before it executes anything. A job with no image has only one program that a child can begin as.
 
 use super::tree::{Node, PROGRAM_PATH};
-use crate::thread::{Outcome, Thread, ready, start::Start};
+use crate::thread::{Outcome, Stop, Thread, ready, start::Start};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_abi::port;
@@ -124,6 +124,11 @@ impl Thread {
             return Ok(None);
         };
         // A folder that its parent made is not there.
+        if self.view().is_some()
+            && let Err(stop @ (Stop::Blocked | Stop::Exit(_))) = self.real_path("/", &folder, true)
+        {
+            return Err(stop);
+        }
         if let Ok(Node::Folder(folder)) = self.follow(&folder) {
             self.state.process.tree.current_folder = folder;
         }

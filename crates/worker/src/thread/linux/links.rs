@@ -19,25 +19,48 @@ impl Thread {
         let last = if flags & AT_SYMLINK_FOLLOW == 0 { AT_SYMLINK_NOFOLLOW } else { 0 };
         let node = self.lookup(from, flags & AT_EMPTY_PATH | last)?;
         let path = self.new_file_name(to, fx)?;
-        match node {
+        self.note_use_for_ranks(&node);
+        match node.clone() {
             Node::Folder(_) => fail(libc::EPERM),
-            Node::Link { ref target, .. } => {
+            Node::Link { path: ref first, ref target } => {
+                if self.view().is_some_and(|view| self.may_change_name(first, view)) {
+                    self.adopt_node(&node, fx)?;
+                }
                 let twin = Node::Link { path: path[..].into(), target: target.clone() };
+                self.share_times(&node, twin.clone());
                 self.add_name(path, twin.clone()).inspect(|_| self.share_inode(&node, twin))
             }
             Node::Written(file) => {
+                self.require_whole(&node)?;
                 self.use_storage_for_link(file, &path, fx)?;
-                self.add_name(path, node)
+                self.draw_for_link(file, &path, fx)?;
+                self.add_name(path, node.clone())
             }
-            Node::Object(_) if self.modes.names(&node) > 0 => self.add_name(path, node),
+            Node::Object(_) if self.modes.names(&node) > 0 => self.add_name(path, node.clone()),
+            Node::Input(id)
+                if let Some(view) = self.view()
+                    && view.file(id).is_some_and(|(from, _)| self.may_change_name(from, view)) =>
+            {
+                if self.needs_bytes_as(id, &path) {
+                    let file = self.copy_up(id, u64::MAX, fx)?;
+                    self.draw_for_link(file, &path, fx)?;
+                    return self.add_name(path, Node::Written(file));
+                }
+                self.adopt_node(&node, fx)?;
+                self.add_name(path, node.clone())
+            }
             // Programs then make a copy.
             _ => fail(libc::EXDEV),
         }
+        .inspect(|_| self.note_changed(&node))
     }
 
     pub(super) fn symlink(&mut self, target: u64, path: PathArg, fx: &mut Effects) -> Outcome {
-        let (target, path) = (self.read_path(target)?.into(), self.new_file_name(path, fx)?);
-        self.add_name(path.clone(), Node::Link { path: path.into(), target })
+        let (target, path) = (self.read_path(target)?, self.new_file_name(path, fx)?);
+        self.draw_for_target(&path, target.len(), fx)?;
+        let link = Node::Link { path: path[..].into(), target: target.into() };
+        self.note_modified_since_v4(link.clone());
+        self.add_name(path, link)
     }
 
     pub(super) fn mknod(&mut self, path: PathArg, mode: u64, fx: &mut Effects) -> Outcome {
@@ -86,6 +109,7 @@ impl Thread {
         for (path, second) in [(&one, &other), (&other, &one)] {
             self.find(path)?;
             self.record_files_in(path, fx)?;
+            self.adopt_all(path, fx)?;
             if !self.state.process.tree.made.contains_key(path) {
                 return self.unsupported("renaming an input", libc::EACCES);
             } else if second.starts_with(&format!("{path}/")) {
@@ -96,12 +120,17 @@ impl Thread {
                 return fail(libc::ENAMETOOLONG);
             }
         }
+        self.copy_up_to_rename(&one, &other, fx)?;
+        self.copy_up_to_rename(&other, &one, fx)?;
+        self.draw_for_renames(&[(&one, &other), (&other, &one)], fx)?;
         self.io.note_changed_file();
         for (from, to) in [(&one[..], ASIDE), (&other, &one), (ASIDE, &other)] {
             self.move_name(from, to);
         }
         self.note_changed_name(&one);
         self.note_changed_name(&other);
+        self.note_changed_at(&one);
+        self.note_changed_at(&other);
         Ok(0)
     }
 

@@ -7,11 +7,17 @@ use super::fail;
 use super::tree::{self, Node};
 use crate::thread::{Outcome, Thread};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 use tidewater_model::Behaviour;
 
 /// A folder's inode number, and the place of a name in it.
 type Entry = (u64, u64);
+
+/// A folder's names with their places, in the order of those.
+type Sorted = Arc<[(u64, String)]>;
+
+/// A shorter listing takes few calls, so it is made again for each.
+const LEAST_CACHED_NAMES: usize = 4096;
 
 /// Its times are counts of the names that have been made during any listing.
 #[derive(Default, Serialize, Deserialize)]
@@ -20,12 +26,16 @@ pub(super) struct Listings {
     /// By the key of the open folder.
     begun_at: BTreeMap<u64, u64>,
     made_at: BTreeMap<Entry, u64>,
+    /// A long listing that is under way, by its folder and the state of the thread's names.
+    #[serde(skip)]
+    cached: Option<((String, u64, usize), Sorted)>,
 }
 
 impl Listings {
     pub fn end(&mut self, key: u64) {
         if self.begun_at.remove(&key).is_some() && self.begun_at.is_empty() {
             self.made_at.clear();
+            self.cached = None;
         }
     }
 
@@ -50,9 +60,8 @@ impl Thread {
         if folder.ends_with(super::folders::REMOVED) {
             return fail(libc::ENOENT);
         }
-        let names = [".".into(), "..".into()].into_iter().chain(self.list(&folder));
-        let mut left: Vec<_> =
-            names.map(|name| (place(&name), name)).filter(|entry| entry.0 > position).collect();
+        self.require_names(&folder)?;
+        let all = self.sorted_names(&folder);
         let key = self.state.process.descriptors.key(descriptor)?;
         let (inode, begins) = (
             self.inode_of(&Node::Folder(folder.clone())),
@@ -62,10 +71,12 @@ impl Thread {
         if begins {
             listings.begun_at.insert(key, listings.now);
         }
-        left.retain(|(place, _)| !listings.leaves_out(key, (inode, *place)));
-        left.sort_unstable();
-        let mut entries = Vec::new();
-        for (place, name) in &left {
+        let (listings, later) =
+            (&self.system.additions.listings, &all[all.partition_point(|it| it.0 <= position)..]);
+        let mut left =
+            later.iter().filter(|it| !listings.leaves_out(key, (inode, it.0))).peekable();
+        let (has_more, mut entries) = (left.peek().is_some(), Vec::new());
+        for (place, name) in left {
             let len = (NAME_AT + name.len() + 1).next_multiple_of(8);
             let end = entries.len() + len;
             if end as u64 > capacity {
@@ -73,6 +84,8 @@ impl Thread {
             }
             let node = self.find(&tree::join(&folder, name)).unwrap_or(Node::Folder(name.clone()));
             let (inode, (_, mode)) = (self.inode_of(&node), identify(&node));
+            // Whoever needs its kind must then ask, and so fails.
+            let mode = if node == Node::Withheld && self.view().is_some() { 0 } else { mode };
             entries.extend([inode.to_le_bytes(), place.to_le_bytes()].as_flattened());
             entries.extend(
                 (len as u16)
@@ -84,12 +97,34 @@ impl Thread {
             entries.resize(end, 0);
             position = *place;
         }
-        if entries.is_empty() && !left.is_empty() {
+        if entries.is_empty() && has_more {
             return fail(libc::EINVAL);
         }
         self.space.put(into, &entries)?;
         self.open_file(descriptor)?.position = position;
         Ok(entries.len() as u64)
+    }
+
+    fn sorted_names(&mut self, folder: &str) -> Sorted {
+        let tree = &self.state.process.tree;
+        let state = (folder.to_owned(), tree.made.version(), tree.hidden.len());
+        if let Some((_, all)) =
+            self.system.additions.listings.cached.as_ref().filter(|it| it.0 == state)
+        {
+            return all.clone();
+        }
+        let names = [".".into(), "..".into()].into_iter().chain(self.list(folder));
+        let mut all = Vec::from_iter(names.map(|name| (place(&name), name)));
+        all.sort_unstable();
+        let all = Sorted::from(all);
+        // Those of `/proc` and `/dev` change by themselves.
+        if all.len().min(tree.made.len()) >= LEAST_CACHED_NAMES
+            && !self.is_descriptor_folder(folder)
+            && self.list_proc_folder(folder).is_none()
+        {
+            self.system.additions.listings.cached = Some((state, all.clone()));
+        }
+        all
     }
 
     /// Nothing had this path until now.

@@ -61,6 +61,14 @@ fn set_lock(locks: &mut Vec<RangeLock>, mut new: RangeLock) {
     locks.extend(Some(new).filter(|it| it.kind != F_UNLCK));
 }
 
+impl RangeLock {
+    pub fn replace(&mut self, old: &Node, new: &Node) {
+        if self.node == *old {
+            self.node = new.clone();
+        }
+    }
+}
+
 impl Thread {
     /// The lock belongs to the open file.
     pub(super) fn flock(&mut self, descriptor: u64, operation: i32, fx: &mut Effects) -> Outcome {

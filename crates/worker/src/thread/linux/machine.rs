@@ -1,4 +1,4 @@
-//! The machine that a thread believes it is on: one CPU, one name, and a repeatable source of
+//! The machine that a thread believes it is on: one name, and a repeatable source of
 //! randomness.
 
 use super::{USER_ID, fail};
@@ -31,6 +31,8 @@ impl Random {
         self.position += bytes.len() as u64;
     }
 }
+
+pub(super) const HOST: &str = "tidewater";
 
 impl Thread {
     /// Programs seed themselves from it, so each job starts at a random one. A thread's OS threads take the
@@ -66,7 +68,7 @@ impl Thread {
 
     pub(super) fn uname(&mut self, into: u64) -> Outcome {
         const FIELD_BYTES: usize = 65;
-        let fields = ["Linux", "tidewater", "6.1.0", "#1", "x86_64", "(none)"];
+        let fields = ["Linux", HOST, "6.1.0", "#1", "x86_64", "(none)"];
         let text: String = fields.iter().map(|field| format!("{field:\0<FIELD_BYTES$}")).collect();
         self.space.put(into, text.as_bytes())?;
         Ok(0)
@@ -85,7 +87,7 @@ impl Thread {
         let special = self.special_file_system(node).filter(|_| self.behaves_as(Behaviour::V3));
         let ((total, free), names) = match self.behaves_as(Behaviour::V3) {
             _ if special.is_some() => ((0, 0), 0),
-            true => (self.storage_bytes(), super::folders::MOST_NAMES as u64),
+            true => (self.storage_bytes(), self.most_names() as u64),
             false => (self.memory_bytes(), 0),
         };
         let free_names = names.saturating_sub(self.state.process.tree.made.len() as u64);
@@ -105,6 +107,11 @@ impl Thread {
         ];
         let mut words = [0; size_of::<libc::statfs>() / 8];
         words[..known.len()].copy_from_slice(&known);
+        if self.behaves_as(Behaviour::V4) {
+            /// Without it, the C library ignores the flags.
+            const ARE_VALID: u64 = 0x20;
+            words[known.len()] = ARE_VALID | libc::ST_NOATIME;
+        }
         self.space.put_words(into, &words)?;
         Ok(0)
     }
@@ -148,8 +155,10 @@ impl Thread {
     }
 
     pub(super) fn getcpu(&mut self, cpu: u64, node: u64) -> Outcome {
-        for address in [cpu, node].into_iter().filter(|&address| address != 0) {
-            self.space.put(address, &0u32.to_le_bytes())?;
+        for (address, value) in
+            [(cpu, self.current_cpu()), (node, 0)].into_iter().filter(|it| it.0 != 0)
+        {
+            self.space.put(address, &value.to_le_bytes())?;
         }
         Ok(0)
     }

@@ -19,7 +19,7 @@ fn whole_pages(len: u64) -> Outcome {
         .ok_or(Stop::Errno(libc::ENOMEM))
 }
 
-fn page_range(address: u64, len: u64) -> Outcome<Range<u64>> {
+pub(super) fn page_range(address: u64, len: u64) -> Outcome<Range<u64>> {
     if !address.is_multiple_of(PAGE_BYTES) || address >> 47 != 0 {
         return fail(libc::EINVAL);
     }
@@ -46,7 +46,7 @@ impl Thread {
             self.space.map(old..new, Access::PLAIN)?;
         } else if new < old {
             self.note_own_peak();
-            self.space.unmap(new..old)?;
+            self.space.make_hole(new..old)?;
             self.settle(fx);
         }
         self.state.process.heap.end = wanted;
@@ -73,7 +73,8 @@ impl Thread {
         if len == 0 || !offset.is_multiple_of(PAGE_BYTES) {
             return fail(libc::EINVAL);
         }
-        let (len, mut access) = (whole_pages(len)?, Access::new(protection));
+        let (asked_len, len, mut access) = (len, whole_pages(len)?, Access::new(protection));
+        self.note_populating(flags & (libc::MAP_POPULATE | libc::MAP_LOCKED) != 0);
         let is_shared = flags & libc::MAP_SHARED != 0;
         let fixed = flags & (libc::MAP_FIXED | libc::MAP_FIXED_NOREPLACE) != 0;
         if flags & libc::MAP_32BIT != 0 && !fixed {
@@ -85,6 +86,15 @@ impl Thread {
                 .map(|it| (it.node.clone(), it.flags & libc::O_ACCMODE))?,
             _ => (Node::Zero, libc::O_RDWR),
         };
+        match source {
+            // A store that came between copying a file and guarding it would go unseen.
+            Node::Written(_) => self.space.cpus.stop_all(),
+            // What it replaces holds zeros for a moment.
+            Node::Input(_) if fixed => {
+                self.space.cpus.stop(|it| it.address_space == self.system.address_spaces.running.id)
+            }
+            _ => {}
+        }
         if self.behaves_as(Behaviour::V2) {
             let may_write = opened_for == libc::O_RDWR;
             let can_be_block = is_shared && !fixed && protection & libc::PROT_EXEC == 0;
@@ -100,7 +110,15 @@ impl Thread {
                 }
                 Node::Written(file) if can_be_block => {
                     let part = page_range(offset, len)?;
-                    self.map_shared_file(file, part, may_write, access.charged, fx)?
+                    if !self.is_protected_otherwise(file, part.clone(), access.protection) {
+                        self.map_shared_file(file, part, may_write, access.charged, fx)?
+                    } else if let Some(start) =
+                        self.map_mirror(file, part, may_write, access, fx)?
+                    {
+                        return Ok(start);
+                    } else {
+                        None
+                    }
                 }
                 _ => None,
             };
@@ -132,10 +150,17 @@ impl Thread {
             _ if code.is_some() => {}
             // A loader maps over parts of what it is given, so that must be the thread's own.
             Node::Input(_) if self.may_be_library(&source) => access.charged = true,
-            Node::Input(nth) if access.protection == libc::PROT_READ && !fixed => {
+            Node::Input(nth)
+                if access.protection == libc::PROT_READ
+                    && !fixed
+                    && opened_for == libc::O_RDONLY
+                    && !self.should_copy_input(nth) =>
+            {
                 let pages = self.program.files.inputs.range(nth);
                 if offset.saturating_add(len) <= pages.end - pages.start {
-                    return Ok(pages.start + offset);
+                    let start = pages.start + offset;
+                    self.note_mapped_input(nth, pages.start, start..start + asked_len);
+                    return Ok(start);
                 }
                 access.charged = true;
             }
@@ -190,11 +215,13 @@ impl Thread {
             }
             _ => {}
         }
+        // A file of the view that is shared has a read-only descriptor, or it would have been copied up.
+        let is_viewed = matches!(node, Node::Input(id) if crate::view_files::is_viewed(id));
         let (address_space, additions) =
             (self.system.address_spaces.running.id, &mut self.system.additions);
         let copy =
             FileCopy { address_space, range, stores: Stores::under(access, &node), node, offset };
-        if access.shares_file {
+        if access.shares_file && !is_viewed {
             additions.copies.add(copy.clone());
         }
         additions.private_views.all.add(copy.clone());
@@ -246,6 +273,7 @@ impl Thread {
         }
         let freed_bytes = layout.mapped_bytes(range.clone(), |access| access.charged);
         self.afford_mapping(charged_bytes.saturating_sub(freed_bytes), fx)?;
+        self.unmap_mirrors(&range, fx)?;
         self.space.unmap(range.clone())?;
         self.forget_copies(&range);
         Ok(range)
@@ -253,8 +281,9 @@ impl Thread {
 
     pub(super) fn munmap(&mut self, address: u64, len: u64, fx: &mut Effects) -> Outcome {
         self.unmap_shared(page_range(address, len)?, fx)?;
+        self.unmap_mirrors(&page_range(address, len)?, fx)?;
         self.note_own_peak();
-        self.space.unmap(page_range(address, len)?)?;
+        self.space.make_hole(page_range(address, len)?)?;
         self.forget_copies(&page_range(address, len)?);
         self.settle(fx);
         Ok(0)
@@ -310,10 +339,12 @@ impl Thread {
         fx: &mut Effects,
     ) -> Outcome {
         let (range, access) = (page_range(address, len)?, Access::new(protection));
+        let has_mirrors = self.prepare_to_protect_mirrors(&range, access)?;
         // glibc write-protects part of the data once it is relocated. Doing so would cost each
         // thread one more mapping.
         if range.is_empty()
             || access.protection == libc::PROT_READ
+                && !has_mirrors
                 && (self.may_be_relocated_data(&range) || self.program.files.inputs.hold(&range))
         {
             return Ok(0);
@@ -322,9 +353,10 @@ impl Thread {
             Some(mapping) if access.charged && !mapping.may_write => return fail(libc::EACCES),
             _ if access.protection & libc::PROT_EXEC != 0 => {}
             Some(mapping) if self.behaves_as(Behaviour::V3) => {
-                match access.charged {
-                    true => _ = self.allow_stores(mapping.clone())?,
-                    false => self.check_can_guard(&range, access.protection)?,
+                let mapping = mapping.clone();
+                self.check_can_guard(&range, access.protection)?;
+                if access.charged {
+                    self.allow_stores(mapping)?;
                 }
                 self.guard_shared(range, access.protection);
                 return Ok(0);
@@ -377,7 +409,8 @@ impl Thread {
             // Generators of random numbers count on this to notice a fork, unless it is refused.
             libc::MADV_WIPEONFORK if self.behaves_as(Behaviour::V2) => return fail(libc::EINVAL),
             libc::MADV_REMOVE => return self.unsupported("`MADV_REMOVE`", libc::EOPNOTSUPP),
-            libc::MADV_NORMAL..=libc::MADV_POPULATE_WRITE => {}
+            libc::MADV_POPULATE_READ | libc::MADV_POPULATE_WRITE => _ = self.note_populating(true),
+            libc::MADV_NORMAL..libc::MADV_POPULATE_READ => {}
             _ => return fail(libc::EINVAL),
         }
         Ok(0)
@@ -408,13 +441,6 @@ impl Thread {
             }
             _ => fail(libc::EINVAL),
         }
-    }
-
-    /// Every page is said to be in memory, since which ones are would differ in a replay.
-    pub(super) fn mincore(&mut self, address: u64, len: u64, into: u64) -> Outcome {
-        page_range(address, 0).and(self.check_mapped(address, len))?;
-        self.space.bytes_mut(into, len.div_ceil(PAGE_BYTES))?.fill(1);
-        Ok(0)
     }
 
     /// Linux reads the program's initialised data from its file again after they are discarded.

@@ -8,13 +8,13 @@ use tidewater_protocol::thread_io::Effects;
 use tidewater_protocol::wire::control::Stream;
 
 impl Thread {
-    /// For the first name that is left. It must be the last that is sent of it, since nothing notes that it has gone.
+    /// For the first name that is left.
     pub(super) fn hand_over_metadata(&mut self, fx: &mut Effects) -> Outcome<()> {
         let made = &self.state.process.tree.made;
         let first = made.first_key_value().filter(|_| self.behaves_as(Behaviour::V3));
         let Some((path, node)) = first else { return Ok(()) };
         let Some(name) = delivered_name(path, &self.program.files.inputs) else { return Ok(()) };
-        let (stream, text) = match (node, self.system.file_times.modified_ns(node)) {
+        let (stream, text) = match (node, self.delivered_time_ns(node)) {
             (Node::Written(_), Some(ns)) => (Stream::Modified(name, ns), ""),
             (Node::Link { target, .. }, _) => (Stream::Link(name), &target[..]),
             (Node::Folder(_), _) if below(made, &format!("{path}/")).next().is_none() => {
@@ -31,7 +31,7 @@ impl Thread {
             let name = delivered_name(path, inputs).filter(|_| matches!(node, Node::Link { .. }))?;
             if !self.behaves_as(Behaviour::V3) {
                 Some(format!("symbolic links, such as {name:?}, are not delivered"))
-            } else if self.program.job.spec.publishes {
+            } else if self.program.job.spec.publishes && !self.behaves_as(Behaviour::V4) {
                 Some(format!("symbolic links, such as {name:?}, are published as copies, and only if they lead to a file that the thread wrote; `tidewater fetch` gets them as links"))
             } else {
                 None

@@ -4,15 +4,17 @@
 //! ENOSYS, and says so once on the thread's standard error.
 
 mod address_spaces;
+mod aliased_views;
 mod arrival;
 mod attributes;
 mod busy_programs;
-mod changed_chunks;
+mod change_delivery;
 mod chunk_cache;
 mod clock_setting;
 mod clocks;
 mod compat;
 mod counter;
+mod cpu_files;
 mod cpu_limits;
 mod delivery;
 mod epoll;
@@ -25,6 +27,7 @@ mod file_times;
 mod files;
 mod fixed_programs;
 mod folders;
+mod forecast;
 mod fork;
 mod handlers;
 mod held_files;
@@ -33,18 +36,22 @@ mod inheriting_mutexes;
 mod kill;
 mod large_delivery;
 mod large_files;
+mod late_files;
 mod launches;
+mod layer;
 mod links;
 mod listings;
 mod locks;
 mod machine;
-mod mapped_holes;
+mod mapped_inputs;
 mod mapped_stores;
 mod mappings;
 mod metadata_delivery;
+mod mirrors;
 mod modes;
 mod names;
 mod objects;
+mod parallel;
 mod pipes;
 mod polling;
 mod prctl;
@@ -55,6 +62,7 @@ mod proc_folders;
 mod processes;
 mod receiving;
 mod remote_reads;
+mod residency;
 mod resource_limits;
 mod robust_mutexes;
 mod runs;
@@ -64,20 +72,29 @@ mod signals;
 mod socket_pairs;
 mod spinning;
 mod splice;
-mod storage_limit;
+mod stale_reads;
+mod storage;
+mod system_time;
 mod table;
+mod tails;
 mod timers;
+mod transfer_counts;
 mod transfers;
 mod tree;
+mod unwatched_views;
 mod usage;
 mod v1;
+mod view;
 mod waiting;
 
 pub use counter::Counter;
 pub(super) use delivery::Undelivered;
 pub use fixed_programs::Evicted;
 pub use launches::Launches;
+pub use layer::Layer;
 pub use modes::Modes;
+pub(super) use parallel::Lock;
+pub use parallel::{Demand, Loaded, Parallel};
 pub use runs::Runs;
 pub use spinning::SpinDetector;
 pub use waiting::Task;
@@ -111,9 +128,32 @@ pub struct System {
     chunks: Option<Box<chunk_cache::ChunkCache>>,
     #[serde(skip)]
     pub additions: Additions,
+    #[serde(skip)]
+    pub v4: AdditionsV4,
 }
 
-/// What the kernel would keep beyond that which 8d25f939 stored. It is empty before [`Behaviour::V3`].
+/// What the kernel would keep beyond that which 0.3.0 stored. It is empty before [`Behaviour::V4`].
+#[derive(Default, Serialize, Deserialize)]
+pub struct AdditionsV4 {
+    changes: file_times::Changes,
+    hidden_views: aliased_views::HiddenViews,
+    page_hashes: unwatched_views::PageHashes,
+    holes_charge: holes::HolesCharge,
+    /// It has asked for pages to be made present.
+    has_populated: bool,
+    system_time: system_time::SystemTime,
+    pub storage: storage::Storage,
+    mapped_inputs: mapped_inputs::MappedInputs,
+    /// By file, the path in `/proc` that it is a copy of.
+    proc_copies: BTreeMap<u64, String>,
+    mirrors: mirrors::Mirrors,
+    transfer_counts: transfer_counts::TransferCounts,
+    parallel: parallel::Saved,
+    /// For how long it has computed while another fibre that had to be preempted could have.
+    contended_time: std::time::Duration,
+}
+
+/// What the kernel would keep beyond that which 0.2.0 stored. It is empty before [`Behaviour::V3`].
 #[derive(Default, Serialize, Deserialize)]
 pub struct Additions {
     /// What its [names] have been charged.
@@ -154,14 +194,14 @@ pub struct Additions {
     clock_setting: clock_setting::ClockSetting,
     /// Those that were made for the wall clock.
     wall_timers: BTreeSet<timers::Key>,
-    storage_limit: storage_limit::StorageLimit,
+    forecast: forecast::Forecast,
     /// By file, the addresses past its end that some process has mapped as shared.
     past_ends: BTreeMap<u64, tidewater_model::PageSet>,
     holes: holes::Holes,
     cpu_check: cpu_limits::CpuCheck,
-    /// The files whose blocks may have [holes](mapped_holes).
+    /// The files whose blocks may have [holes](storage).
     made_resident: BTreeSet<u64>,
-    changed_chunks: changed_chunks::ChangedChunks,
+    changed_chunks: forecast::ChangedChunks,
 }
 
 /// What the kernel would keep for a lone process. The rest of several [`processes`] share some of it.
@@ -200,6 +240,11 @@ impl Process {
             tree: tree::Tree::new(),
             signals: Default::default(),
         }
+    }
+
+    /// A record holds it apart from the rest.
+    pub fn layer(&mut self) -> &mut Layer {
+        &mut self.tree.layer
     }
 }
 
@@ -256,12 +301,16 @@ impl Thread {
         let outcome = match self.behaves_as(Behaviour::V2) {
             true => self
                 .time_changes_before(call, fx)
+                .and_then(|()| self.copy_up_for(call, args, fx))
                 .and_then(|()| table::dispatch(self, call, args, fx)),
             false => self.dispatch_as_v1(call, args, fx),
         };
         let has_held_files = self.put_down_held_files();
         let result = match outcome {
             Ok(value) => Ok(value),
+            Err(Stop::Errno(libc::EFAULT)) if let Some(exit) = self.exit_for_doubt(0..u64::MAX) => {
+                return Err(Stop::Exit(exit));
+            }
             Err(Stop::Errno(errno)) => Err(errno),
             Err(Stop::Waits) => {
                 self.hold_files(call, args);
@@ -273,6 +322,9 @@ impl Thread {
             .process
             .fibres
             .count_call(result.ok().is_none_or(|value| has_only_looked(call, value)));
+        if let Ok(bytes) = result {
+            self.count_transfer(call, args, bytes);
+        }
         let value = self.conclude(result);
         if has_held_files {
             self.release_held_files(fx)?;

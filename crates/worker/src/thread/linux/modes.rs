@@ -39,6 +39,11 @@ impl Modes {
         self.by_node.get(node).map_or(0, |mode| mode.names)
     }
 
+    pub(super) fn replace(&mut self, old: &Node, new: &Node) {
+        let mode = self.by_node.remove(old);
+        self.by_node.extend(mode.map(|mode| (new.clone(), mode)));
+    }
+
     pub(super) fn follow_rename(&mut self, from: &str, to: &str) {
         tree::rename_keys(&mut self.by_node, from, to);
     }
@@ -70,11 +75,18 @@ impl Thread {
     pub(super) fn forget_attributes(&mut self, node: &Node) {
         self.modes.by_node.remove(node);
         self.system.file_times.forget(node);
+        self.system.v4.changes.forget(node);
         self.system.additions.inodes.by_node.remove(node);
+    }
+
+    pub(super) fn chmod_node(&mut self, node: Node, wanted: u64, fx: &mut Effects) -> Outcome {
+        self.adopt_node(&node, fx)?;
+        self.change_mode(node, wanted)
     }
 
     pub(super) fn change_mode(&mut self, node: Node, wanted: u64) -> Outcome {
         let bits = wanted as u16 & 0o7777;
+        self.note_changed(&node);
         self.set_mode(node, bits, bits);
         if self.behaves_as(Behaviour::V2) {
             self.io.note_changed_file();

@@ -262,6 +262,13 @@ impl Thread {
         }
         if done > earlier {
             self.announce(id, READABLE);
+            // Linux dates a FIFO that is written to, but not one that is spliced into.
+            let call = self.state.registers[crate::cpu::Reg::Rax] as i64;
+            let splices =
+                matches!(call, libc::SYS_splice | libc::SYS_vmsplice | libc::SYS_sendfile);
+            if !splices && self.modes.names(&Node::Object(id)) > 0 {
+                self.note_modified_since_v4(Node::Object(id));
+            }
         }
         if done >= wanted {
             return Ok(done);

@@ -30,6 +30,8 @@ const SLICE_PER_MIB: Duration = Duration::from_millis(1);
 const SLICE_PER_WAIT: u32 = 10;
 /// A preemption waits for its checkpoint for this long, or for twice as long as the last one did.
 const LEAST_PATIENCE: Duration = Duration::from_secs(2);
+/// Fibres have computed in turns for this long before the user is told of `--cpus`.
+const NOTICED_CONTENTION: Duration = Duration::from_secs(10);
 
 /// How long a turn may last while another fibre could use it.
 #[derive(Default, Serialize, Deserialize)]
@@ -85,9 +87,17 @@ impl Thread {
         }
     }
 
+    /// Whether its own OS threads want turns, which only frequent interrupts can end on time.
+    pub fn takes_turns(&self) -> bool {
+        self.state.process.fibres.has_rival()
+    }
+
     pub(in crate::thread) fn use_time_slice(&mut self, time: Duration) {
         let fibres = &mut self.state.process.fibres;
-        if fibres.has_rival() {
+        if !fibres.are_parallel && fibres.has_rival() {
+            if self.program.job.behaviour >= Behaviour::V4 && fibres.is_one_preempted() {
+                self.system.v4.contended_time += time;
+            }
             fibres.slice.used += time.min(LONGEST_RUN);
             fibres.slice.owed = fibres.slice.owed.saturating_sub(time.min(LONGEST_RUN));
         }
@@ -107,7 +117,8 @@ impl Thread {
     pub(in crate::thread) fn on_interrupt(&mut self) -> Next {
         let (fibres, thread_bytes) = (&self.state.process.fibres, self.space.used_bytes());
         let is_early = fibres.slice.used < fibres.slice.length(thread_bytes);
-        let is_due = self.io.may_be_preempted()
+        let is_due = !fibres.are_parallel
+            && self.io.may_be_preempted()
             && fibres.slice.used >= fibres.slice.least_length(thread_bytes)
             && match is_early {
                 true if self.behaves_as(Behaviour::V3) && fibres.has_one_making_calls() => true,
@@ -138,11 +149,25 @@ impl Thread {
             if self.behaves_as(Behaviour::V3) {
                 self.system.additions.favour = Favour::Undecided;
             }
+            self.suggest_cpus();
         } else {
             (fibres.running.preempted, fibres.slice.used) = (None, Duration::ZERO);
             self.state.next = Next::Resume;
         }
         Ok(())
+    }
+
+    /// No replay begins before a preemption, so what was measured until then may decide this.
+    fn suggest_cpus(&mut self) {
+        let busy = self.state.process.fibres.all().filter(|it| it.preempted.is_some()).count();
+        let is_lone = self.io.ranks() == 1 && self.io.parent().is_none();
+        if busy > 1 && is_lone && self.system.v4.contended_time >= NOTICED_CONTENTION {
+            self.notice("cpus", || {
+                format!(
+                    "{busy} of its OS threads or processes take turns on one core; with `--cpus {busy}` they would run at once"
+                )
+            });
+        }
     }
 
     /// Whether the next turn goes to a fibre that has not been preempted, if one is ready.

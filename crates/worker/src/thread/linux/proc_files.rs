@@ -1,8 +1,9 @@
-//! The files that describe the machine, its user and its processes. Each is made as it is opened.
+//! The files that describe the machine, its user and its processes. Each is made as it is opened or rewound.
 
 use super::prctl::MOST_NAME_BYTES;
 use super::processes::{Life, Member};
-use super::{USER_ID, tree::Node};
+use super::system_time::Whose;
+use super::{TICKS_PER_SECOND, USER_ID, timers::SECOND_NS, tree::Node};
 use crate::space::Access;
 use crate::thread::{Outcome, Thread, start::Start};
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,15 @@ fn command_line(args: &[Vec<u8>]) -> String {
     String::from_utf8_lossy(&Vec::from_iter(bytes.take(MOST_COMMAND_BYTES))).into()
 }
 
+/// The text of `/proc/PID/smaps_rollup`. What a process is charged for is its own.
+fn sum_of_mappings(bytes: u64) -> String {
+    let whole =
+        ["Rss", "Pss", "Private_Dirty", "Referenced", "Anonymous"].map(|it| (it, bytes >> 10));
+    let none = ["Shared_Clean", "Shared_Dirty", "Private_Clean", "Swap"].map(|it| (it, 0));
+    let lines = whole.iter().chain(&none).map(|(name, size)| format!("{name}: {size} kB\n"));
+    format!("00000000-7ffffffff000 ---p 00000000 00:00 0 [rollup]\n{}", String::from_iter(lines))
+}
+
 impl Thread {
     pub(super) fn is_descriptor_folder(&self, path: &str) -> bool {
         matches!(path, "/proc/self/fd" | "/dev/fd")
@@ -50,9 +60,7 @@ impl Thread {
             return Some(text);
         }
         Some(match path.strip_prefix("/proc/")? {
-            "cpuinfo" => {
-                "processor\t: 0\nphysical id\t: 0\ncore id\t\t: 0\ncpu cores\t: 1\n\n".into()
-            }
+            "cpuinfo" => self.cpuinfo(),
             "meminfo" => {
                 let [total, free] = <[u64; 2]>::from(self.memory_bytes()).map(|bytes| bytes >> 10);
                 let known = [("MemTotal", total), ("MemFree", free), ("MemAvailable", free)];
@@ -66,27 +74,34 @@ impl Thread {
             "sys/kernel/pid_max" => format!("{}\n", 1 << 30),
             "sys/fs/pipe-max-size" => format!("{}\n", super::pipes::MOST_CAPACITY_BYTES),
             "self/maps" if self.shows_memory() => self.describe_memory(),
-            other => {
-                let (id, name) = other.split_once('/')?;
-                let process = self.process_named(id)?;
-                self.describe_process(process, process.number, name)?
+            _ => {
+                let (process, whose, name) = self.subject_of(path)?;
+                self.describe_process(process, whose, name)?
             }
         })
     }
 
-    /// Times are shown as 0, since they would differ in a replay.
+    /// The process or the fibre in whose folder the path lies, and the file's name there.
+    fn subject_of<'a>(&self, path: &'a str) -> Option<(&Member, Whose, &'a str)> {
+        let (id, rest) = path.strip_prefix("/proc/")?.split_once('/')?;
+        match rest.strip_prefix("task/").filter(|_| self.behaves_as(Behaviour::V3)) {
+            Some(rest) => {
+                let (fibre, name) = rest.split_once('/')?;
+                let process = self.process_with_fibre(id, fibre)?;
+                Some((process, Whose::Fibre(self.number_of(fibre.parse().ok()?)), name))
+            }
+            None => self.process_named(id).map(|it| (it, Whose::Process(it.number), rest)),
+        }
+    }
+
     fn text_since_v3(&self, path: &str) -> Option<String> {
         Some(match path {
+            _ if let Some(text) = self.own_setting(path) => text,
             "/etc/passwd" => format!("{USER_NAME}:x:{USER_ID}:{USER_ID}::/tmp:/bin/sh\n"),
             "/etc/group" => format!("{USER_NAME}:x:{USER_ID}:\n"),
             "/proc/mounts" => MOUNTS.into(),
-            "/proc/stat" => format!("cpu {0}\ncpu0{0}\nbtime 0\n", " 0".repeat(10)),
-            _ => {
-                let (id, rest) = path.strip_prefix("/proc/")?.split_once("/task/")?;
-                let (fibre, name) = rest.split_once('/')?;
-                let process = self.process_with_fibre(id, fibre)?;
-                self.describe_process(process, self.number_of(fibre.parse().ok()?), name)?
-            }
+            "/proc/stat" => self.cpu_statistics(),
+            _ => self.sys_text(path)?,
         })
     }
 
@@ -137,7 +152,24 @@ impl Thread {
         lines.collect()
     }
 
-    fn describe_process(&self, process: &Member, fibre: u32, file: &str) -> Option<String> {
+    /// The fields of `stat` that [`UNKNOWN_FIELDS`] counts, with times and sizes in their places.
+    fn measures_of(&self, process: &Member, whose: Whose) -> [String; 2] {
+        if !self.behaves_as(Behaviour::V4) {
+            return UNKNOWN_FIELDS.map(|it| " 0".repeat(it));
+        }
+        let own = self.shown_cpu_time(whose);
+        let children = self.divide_time_of_children(process.number, process.children_cpu_ns);
+        let all_ns = [own.user_ns, own.system_ns, children.user_ns, children.system_ns];
+        let ticks = all_ns.map(|ns| (ns / (SECOND_NS / TICKS_PER_SECOND)).to_string()).join(" ");
+        let (niceness, bytes) = (process.settings.niceness, self.bytes_of(process));
+        [
+            format!("{} {ticks} {} {niceness}", " 0".repeat(7), 20 + niceness),
+            format!(" 0 0 {bytes} {}{}", bytes / PAGE_BYTES, " 0".repeat(UNKNOWN_FIELDS[1] - 4)),
+        ]
+    }
+
+    fn describe_process(&self, process: &Member, whose: Whose, file: &str) -> Option<String> {
+        let (Whose::Process(fibre) | Whose::Fibre(fibre)) = whose;
         let fibres =
             || self.state.process.fibres.all().filter(|it| it.task.process == process.number);
         let state = match process.life {
@@ -153,13 +185,18 @@ impl Thread {
             (self.behaves_as(Behaviour::V3), self.system.additions.commands.get(&process.number));
         let name = String::from_utf8_lossy(self.name_of(process, fibre));
         let bytes = self.bytes_of(process);
-        let memory = if is_v3 {
+        let is_v4 = self.behaves_as(Behaviour::V4);
+        let mut memory = if is_v3 {
             format!("Tgid:\t{id}\nVmSize:\t{0} kB\nVmRSS:\t{0} kB\n", bytes >> 10)
+                + &self.allowed_cpus()
         } else {
             String::new()
         };
+        if is_v4 {
+            memory += &format!("VmPeak:\t{0} kB\nVmHWM:\t{0} kB\n", self.peak_of(process) >> 10);
+        }
         let ([before, after], users) =
-            (UNKNOWN_FIELDS.map(|it| " 0".repeat(it)), format!("\t{USER_ID}").repeat(4));
+            (self.measures_of(process, whose), format!("\t{USER_ID}").repeat(4));
         match file {
             "stat" => Some(format!(
                 "{id} ({name}) {state} {parent} {group} {session}{before} {count}{after}\n"
@@ -177,12 +214,20 @@ impl Thread {
                 |it| it.line.clone(),
             )),
             "mounts" => Some(MOUNTS.into()),
+            _ if !is_v4 => None,
+            "io" => Some(self.system.v4.transfer_counts.with_children(process.number).describe()),
+            "smaps_rollup" => Some(sum_of_mappings(bytes)),
             _ => None,
         }
     }
 
     /// A file with no name, which must be opened at once.
     pub(super) fn copy_proc_file(&mut self, path: &str, fx: &mut Effects) -> Outcome<Node> {
+        if let Some((_, whose, "stat")) = self.subject_of(path)
+            && self.behaves_as(Behaviour::V4)
+        {
+            self.log_cpu_time(whose, fx)?;
+        }
         let text = self.proc_text(path).expect("it was found");
         let len = text.len();
         let block = self.new_block((len as u64).next_multiple_of(PAGE_BYTES), fx)?;
@@ -190,6 +235,19 @@ impl Thread {
         let file = self.state.process.tree.create_nameless();
         (self.contents(file).blocks, self.contents(file).len) = (vec![block], len as u64);
         self.set_mode(Node::Written(file), 0o444, 0o444);
+        if self.behaves_as(Behaviour::V4) {
+            self.system.v4.proc_copies.insert(file, path.into());
+        }
         Ok(Node::Written(file))
+    }
+
+    /// Monitors keep a file open, and rewind it for each look.
+    pub(super) fn renew_proc_file(&mut self, old: &Node, fx: &mut Effects) -> Outcome<()> {
+        let Node::Written(file) = old else { return Ok(()) };
+        let path = self.system.v4.proc_copies.get(file).cloned();
+        let Some(path) = path.filter(|path| self.proc_text(path).is_some()) else { return Ok(()) };
+        let new = self.copy_proc_file(&path, fx)?;
+        self.state.process.descriptors.replace(old, &new);
+        self.free_if_unreachable(old, fx)
     }
 }

@@ -8,12 +8,19 @@ use std::collections::BTreeSet;
 use tidewater_model::Behaviour;
 
 const OF_THE_MACHINE: [&str; 6] = ["cpuinfo", "meminfo", "mounts", "self", "stat", "sys"];
-const OF_A_FIBRE: [&str; 6] = ["cmdline", "comm", "mounts", "stat", "statm", "status"];
+const OF_A_FIBRE: [&str; 8] =
+    ["cmdline", "comm", "mounts", "stat", "statm", "status", "io", "smaps_rollup"];
+const OF_A_FIBRE_IN_V3: usize = 6;
 
 impl Thread {
     /// `None` unless it is such a folder.
     pub(super) fn list_proc_folder(&self, path: &str) -> Option<BTreeSet<String>> {
+        if path.starts_with("/sys") {
+            return self.list_sys_folder(path);
+        }
         let rest = path.strip_prefix("/proc").filter(|_| self.behaves_as(Behaviour::V3))?;
+        let is_v4 = self.behaves_as(Behaviour::V4);
+        let of_a_fibre = if is_v4 { &OF_A_FIBRE } else { &OF_A_FIBRE[..OF_A_FIBRE_IN_V3] };
         let (names, numbers): (&[&str], Vec<u64>) = match Vec::from_iter(rest.split('/'))[..] {
             // It is also where `--input ../proc` lies.
             [""] if self.program.files.inputs.tree.folder_attributes.contains_key(path) => {
@@ -29,14 +36,14 @@ impl Thread {
             ["", id] => {
                 self.process_named(id)?;
                 return Some(
-                    OF_A_FIBRE.into_iter().chain(["fd", "task"]).map(String::from).collect(),
+                    of_a_fibre.iter().copied().chain(["fd", "task"]).map(String::from).collect(),
                 );
             }
             ["", id, "task"] => {
                 (&[], self.fibre_ids(self.process_named(id)?).into_iter().collect())
             }
             ["", id, "task", fibre] => {
-                self.process_with_fibre(id, fibre).map(|_| (&OF_A_FIBRE[..], Vec::new()))?
+                self.process_with_fibre(id, fibre).map(|_| (of_a_fibre, Vec::new()))?
             }
             ["", id, "fd"] => (
                 &[],

@@ -55,6 +55,7 @@ impl Thread {
         offset: u64,
         len: u64,
     ) -> Outcome<()> {
+        self.require_late(node)?;
         let Some((files, all)) = self.as_remote(node) else { return Ok(()) };
         let start = all.start.saturating_add(offset);
         let parts =
@@ -64,6 +65,9 @@ impl Thread {
 
     /// Stops a call until those of its buffers have come that are mappings of remote inputs.
     pub(in crate::thread) fn require_mapped(&mut self, buffers: &[Buffer]) -> Outcome<()> {
+        if self.program.files.inputs.late_files().is_some() {
+            buffers.iter().try_for_each(|&[address, _]| self.require_late_at(address))?;
+        }
         let inputs = &self.program.files.inputs;
         let Some(files) = inputs.remote_files() else { return Ok(()) };
         let part = |&[address, len]: &Buffer| {

@@ -20,28 +20,31 @@ impl Thread {
         if let Err(missing @ Stop::Missing(_)) = self.find_held(head, owner, &mut held) {
             return Err(missing);
         }
-        for &(word, value) in &held {
-            let abandoned = value & libc::FUTEX_WAITERS | libc::FUTEX_OWNER_DIED;
-            let _ = self.space.put(word, &abandoned.to_le_bytes());
+        for &(word, _) in held.iter().filter(|(_, value)| *value != 0) {
+            // Another fibre may be marking it as wanted just now.
+            let _ =
+                self.space.update_u32(word, |it| it & libc::FUTEX_WAITERS | libc::FUTEX_OWNER_DIED);
         }
         Ok(held.into_iter().map(|(word, _)| word).collect())
     }
 
     fn find_held(&self, head: u64, owner: u32, held: &mut Vec<(u64, u32)>) -> Outcome<()> {
         let [mut entry, offset, pending] = self.space.words(head)?;
-        let mut look_at = |entry: u64| -> Outcome<()> {
+        let mut look_at = |entry: u64, may_be_unlocked: bool| -> Outcome<()> {
             let word = (entry & !1).wrapping_add(offset);
-            let value = u32::from_le_bytes(self.space.bytes(word, 4)?.as_chunks().0[0]);
-            held.extend((value & libc::FUTEX_TID_MASK == owner).then_some((word, value)));
+            let value = self.space.load_u32(word)?;
+            let is_held = value & libc::FUTEX_TID_MASK == owner || may_be_unlocked && value == 0;
+            held.extend(is_held.then_some((word, value)));
             Ok(())
         };
         for _ in 0..MOST_ENTRIES {
             if entry & !1 == head {
                 break;
             }
-            look_at(entry)?;
+            look_at(entry, false)?;
             [entry] = self.space.words(entry & !1)?;
         }
-        if pending == 0 { Ok(()) } else { look_at(pending) }
+        // It may have been ended between unlocking a mutex and waking its waiter.
+        if pending == 0 { Ok(()) } else { look_at(pending, self.is_parallel() && pending & 1 == 0) }
     }
 }

@@ -1,12 +1,11 @@
 //! Shared mappings of written files. Shared anonymous memory is a file with no name.
 //!
 //! Such a mapping is the file's own block. So it is at one address in every process, and agrees with `read`
-//! and `write`. But it cannot be placed or protected.
+//! and `write`. But it cannot be placed, and a second protection of a page takes a [mirror](super::mirrors).
 //!
 //! Invariant: a block is neither moved nor freed while any process has mapped a part of it.
 
-use super::address_spaces::AddressSpaces;
-use super::tree::Node;
+use super::{System, tree::Node};
 use crate::space::Block;
 use crate::thread::{Outcome, Thread};
 use serde::{Deserialize, Serialize};
@@ -34,13 +33,14 @@ pub(super) fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
     one.start.max(other.start) < one.end.min(other.end)
 }
 
-impl AddressSpaces {
+impl System {
     pub(super) fn has_mapped(&self, block: &Block) -> bool {
         self.has_mapped_any(&block.addresses())
     }
 
     pub(super) fn has_mapped_any(&self, range: &Range<u64>) -> bool {
-        self.all().flat_map(|it| &it.shared).any(|it| overlap(&it.range, range))
+        let direct = self.address_spaces.all().flat_map(|it| &it.shared);
+        direct.chain(self.v4.mirrors.originals()).any(|it| overlap(&it.range, range))
     }
 }
 
@@ -72,10 +72,13 @@ impl Thread {
 
     fn check_can_store(&mut self, file: u64, part: Range<u64>) -> Outcome<()> {
         self.check_not_copied(file, part.clone())?;
+        self.system.v4.mapped_inputs.note_change(file, &part);
         if self.system.additions.private_views.all.show(file, &part) {
             self.warn_of_stale_view();
         }
-        self.fill_holes(file, part);
+        if !self.behaves_as(Behaviour::V4) {
+            self.fill_holes(file, part);
+        }
         Ok(())
     }
 
@@ -85,6 +88,7 @@ impl Thread {
         SharedMapping { range, file, .. }: SharedMapping,
     ) -> Outcome {
         self.require(range.start, range.end - range.start)?;
+        self.space.cpus.stop_all();
         let offset = self.contents(file).offset_of(range.start).expect("a mapped block stays");
         self.check_can_store(file, offset..offset + (range.end - range.start))?;
         self.watch_for_stores(file, range);
@@ -120,8 +124,8 @@ impl Thread {
             }
         }
         let len = part.end.max(held.end) - held.start;
-        let (layout, spaces) = (self.space.layout(), &self.system.address_spaces);
-        let last_mapped = blocks[touched.clone()].iter().rposition(|it| spaces.has_mapped(it));
+        let layout = self.space.layout();
+        let last_mapped = blocks[touched.clone()].iter().rposition(|it| self.system.has_mapped(it));
         let should_stay = |end: u64| {
             last_mapped.is_some()
                 || self.behaves_as(Behaviour::V3)
@@ -246,7 +250,8 @@ impl Thread {
 
     /// A call is over, so the process may store to its files before it makes the next.
     pub(in crate::thread) fn expect_stores_to_files(&mut self) {
-        if self.system.address_spaces.running.shared.iter().any(|it| it.may_write) {
+        let direct = self.system.address_spaces.running.shared.iter();
+        if direct.chain(self.system.v4.mirrors.originals()).any(|it| it.may_write) {
             self.io.note_changed_file();
         }
     }

@@ -1,12 +1,13 @@
 //! What each process may do with its shared mappings.
 //!
-//! Two mappings of one page are at one address, which allows whatever either of them does.
+//! Two mappings of one page are at one address only if they have one protection: another takes a [mirror](super::mirrors).
+//! Before [`Behaviour::V4`] they always were, and it allowed whatever either of them did.
 
 use super::{file_copies::Stores, signals::Disposition};
 use crate::space::{Access, Guards};
-use crate::thread::{Outcome, Thread};
+use crate::thread::{Outcome, Stop, Thread};
 use std::ops::Range;
-use tidewater_model::{Behaviour, PAGE_BYTES, PageSet};
+use tidewater_model::{Behaviour, Exit, PAGE_BYTES, PageSet};
 
 impl Thread {
     /// One of the running process's mappings gets this protection in `range`.
@@ -22,9 +23,36 @@ impl Thread {
         });
     }
 
-    /// Refuses a protection that would not bind, if the process could tell and live.
+    /// Whether the running process has some of this part of the file mapped with another protection.
+    pub(super) fn is_protected_otherwise(
+        &self,
+        file: u64,
+        part: Range<u64>,
+        protection: i32,
+    ) -> bool {
+        let pieces = self.state.process.tree.contents[&file].pieces(part).map(|(block, piece)| {
+            block.addresses().start + piece.start..block.addresses().start + piece.end
+        });
+        let mapped = pieces.flat_map(|it| Vec::from_iter(self.parts_within(&it)));
+        self.behaves_as(Behaviour::V4) && self.differ_from(&mapped.collect(), protection)
+    }
+
+    fn differ_from(&self, pages: &PageSet, protection: i32) -> bool {
+        [libc::PROT_READ, libc::PROT_WRITE].into_iter().any(|need| {
+            let forbidden = self.guards().map(|it| it.forbidden(need).intersection(pages));
+            let forbidden = forbidden.unwrap_or_default();
+            if protection & need == 0 { forbidden != *pages } else { !forbidden.is_empty() }
+        })
+    }
+
+    /// Nothing tells which of two mappings at one address is meant.
     pub(super) fn check_can_guard(&mut self, range: &Range<u64>, protection: i32) -> Outcome<()> {
         let twice = self.mapped_twice(range);
+        if self.behaves_as(Behaviour::V4) && self.differ_from(&twice, protection) {
+            let reason = "it calls `mprotect` on one of two like shared mappings of a page; \
+                          give each its protection as it is mapped";
+            return Err(Stop::Exit(Exit { status: 1, reason: Some(reason.into()) }));
+        }
         let is_lax = |need: i32| {
             let allows = |run: &Range<u64>| self.guards().is_none_or(|it| it.allows(run, need));
             protection & need == 0 && twice.runs().iter().any(allows)
@@ -51,6 +79,8 @@ impl Thread {
     /// past the end before reaches at most to `mapped_end`.
     pub(super) fn guard_past_end(&mut self, file: u64, mapped_end: u64) {
         if self.system.additions.private_views.all.show(file, &(0..u64::MAX)) {
+            // Each process's guards are worked out as it is entered.
+            self.space.cpus.stop_all();
             self.update_guards();
         }
         let (gone, all) = (Default::default(), &mut self.system.additions.past_ends);
@@ -68,6 +98,7 @@ impl Thread {
             &mappings.filter(|it| it.file == file).map(|it| it.range.clone()).collect(),
         );
         all.extend((!past.is_empty()).then_some((file, past)));
+        self.space.cpus.stop_all();
         self.update_guards();
     }
 
@@ -93,6 +124,9 @@ impl Thread {
 
     /// The same, if only the views in `range` have changed.
     pub(super) fn update_guards_within(&mut self, range: Range<u64>) {
+        if !self.space.watched().is_empty() {
+            return self.update_guards();
+        }
         let mut guards = self.space.guards().clone();
         let pages = range.start..range.end & !(PAGE_BYTES - 1);
         guards.allow(&PageSet::from_iter([pages]), Access::PLAIN.protection);
@@ -108,10 +142,20 @@ impl Thread {
             .private_views
             .all
             .within(self.system.address_spaces.running.id, range);
-        guards.forbid_stores(
-            &views.filter(|it| it.stores == Stores::Watched).map(|it| it.range).collect(),
-        );
-        self.space.set_guards(guards);
+        let views = Vec::from_iter(views);
+        let with = |stores| {
+            views.iter().filter(|it| it.stores == stores).map(|it| it.range.clone()).collect()
+        };
+        let watched: PageSet = with(Stores::Watched);
+        guards.forbid_stores(&watched.difference(self.system.v4.mirrors.stored()));
+        guards.forbid(&with(Stores::InDoubt));
+        guards.forbid(&self.system.v4.hidden_views.pages);
+        let mut aliased = self.aliased_pages();
+        if !aliased.is_empty() {
+            aliased = aliased.intersection(&self.parts_within(&(0..u64::MAX)).collect());
+        }
+        let watched = aliased.union(&self.mapped_holes()).union(&self.unchanged_views());
+        self.space.set_watched_guards(guards, watched);
     }
 
     fn guards(&self) -> Option<&Guards> {

@@ -49,7 +49,14 @@ impl Thread {
             {
                 self.copy_within(file, from, to, len, fx)
             }
-            // Inputs are as on another file system.
+            (&Node::Input(id), Node::Written(_))
+                if flags as u32 == 0
+                    && crate::view_files::is_viewed(id)
+                    && self.as_remote(&Node::Input(id)).is_none() =>
+            {
+                self.copy_between(from, to, len, fx)
+            }
+            // Other inputs are as on another file system. A copy that waits would read a remote one twice, and so keep it cached.
             (Node::Input(_), Node::Written(_)) => fail(libc::EXDEV),
             _ => fail(libc::EINVAL),
         }
@@ -191,7 +198,7 @@ impl Thread {
     }
 
     /// The addresses of the file's bytes from `start` on, as far as they lie together.
-    fn piece_of_file(&mut self, node: &Node, start: u64) -> Outcome<Range<u64>> {
+    pub(super) fn piece_of_file(&mut self, node: &Node, start: u64) -> Outcome<Range<u64>> {
         let len = self.node_len(node);
         let (base, piece) = match node {
             Node::Input(nth) if start < len && self.as_remote(node).is_some() => {

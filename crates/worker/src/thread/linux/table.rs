@@ -52,10 +52,10 @@ table! {
         V1 mremap => t.mremap(a, b, c, d as i32, fx);
         V1 madvise => t.madvise(a, b, c as i32);
         V1 msync => t.msync(a, b, c as i32);
-        V1 mlock | munlock => t.check_mapped(a, b);
-        V2 mlock2 => if c as u32 > 1 { fail(EINVAL) } else { t.check_mapped(a, b) };
-        V1 mlockall | munlockall => Ok(0);
-        V2 mincore => t.mincore(a, b, c);
+        V1 mlock | munlock => t.note_populating(true).check_mapped(a, b);
+        V2 mlock2 => if c as u32 > 1 { fail(EINVAL) } else { t.note_populating(c as u32 == 0).check_mapped(a, b) };
+        V1 mlockall | munlockall => t.note_populating(true).check_mapped(0, 0);
+        V2 mincore => t.mincore(a, b, c, fx);
         V2 mbind | set_mempolicy => Ok(0);
     }
     "reading and writing" {
@@ -73,7 +73,7 @@ table! {
         V1 copy_file_range => t.copy_file_range(args, fx);
         V1 splice => t.splice(args, fx);
         V2 vmsplice => t.vmsplice(args, fx);
-        V1 lseek => t.lseek(a, b as i64, c as i32);
+        V1 lseek => t.lseek(a, b as i64, c as i32, fx);
         V1 truncate => t.truncate((HERE, a), b, fx);
         V1 ftruncate => t.ftruncate(a, b, fx);
         V1 fallocate => t.fallocate(a, b as i32, c, d, fx);
@@ -132,10 +132,10 @@ table! {
         V1 faccessat => t.access((a, b), c as i32, 0);
         V1 faccessat2 => t.access((a, b), c as i32, d as i32);
         V1 umask => t.umask(a);
-        V1 chmod => t.chmod((HERE, a), b, 0);
-        V1 fchmodat => t.chmod((a, b), c, 0);
-        V2 fchmodat2 => t.chmod((a, b), c, d as i32);
-        V1 fchmod => t.usable_file(a).map(|it| it.node.clone()).and_then(|node| t.change_mode(node, b));
+        V1 chmod => t.chmod((HERE, a), b, 0, fx);
+        V1 fchmodat => t.chmod((a, b), c, 0, fx);
+        V2 fchmodat2 => t.chmod((a, b), c, d as i32, fx);
+        V1 fchmod => t.usable_file(a).map(|it| it.node.clone()).and_then(|node| t.chmod_node(node, b, fx));
         V2 chown => t.chown((HERE, a), [b, c], 0);
         V2 lchown => t.chown((HERE, a), [b, c], AT_SYMLINK_NOFOLLOW);
         V1 fchown => t.usable_file(a).map(drop).and_then(|()| t.chown((a, 0), [b, c], AT_EMPTY_PATH));
@@ -200,7 +200,7 @@ table! {
         V1 set_robust_list => t.set_robust_list(a);
         V1 arch_prctl => t.arch_prctl(a, b);
         V1 sched_yield => t.sched_yield();
-        V1 sched_getaffinity => t.put_if_wanted(c, &[1]).and(Ok(8));
+        V1 sched_getaffinity => t.sched_getaffinity(b, c);
         V1 sched_setaffinity | sched_getscheduler => Ok(0);
         V2 sched_get_priority_min | sched_get_priority_max => Ok(0);
         V2 sched_getparam => Ok(t.space.put(b, &[0; 4]).map(|()| 0)?);

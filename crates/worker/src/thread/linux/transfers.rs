@@ -3,7 +3,7 @@
 use super::fail;
 use super::tree::{Contents, Node, delivered_name};
 use crate::space::Block;
-use crate::thread::{Outcome, Stop, Thread, ready};
+use crate::thread::{Lock, Outcome, Stop, Thread, ready};
 use std::ops::Range;
 use tidewater_model::{Behaviour, Exit, PAGE_BYTES};
 use tidewater_protocol::chunks::{CHUNK_BYTES, LARGEST_FILE_BYTES, Span};
@@ -93,6 +93,7 @@ impl Thread {
         } else if let Node::Object(id) = node {
             return self.read_object(id, flags, limit(buffers, LARGEST_TRANSFER_BYTES), fx);
         }
+        self.require_late(&node)?;
         let mut done = 0;
         if let Some(remote) = self.as_remote(&node) {
             done = self.read_remote(remote, start, limit(buffers, LARGEST_TRANSFER_BYTES))?;
@@ -209,7 +210,8 @@ impl Thread {
                 let done =
                     self.write_file(file, start, limit(buffers, LARGEST_TRANSFER_BYTES), fx)?;
                 if at.is_none() && (done > 0 || !self.behaves_as(Behaviour::V3)) {
-                    self.open_file(descriptor)?.position = start + done;
+                    self.open_file(descriptor)?.position =
+                        self.bytes_before_tail(file) + start + done;
                 }
                 Ok(done)
             }
@@ -221,6 +223,11 @@ impl Thread {
     fn write_stream(&mut self, stream: &Stream, buffers: Vec<Buffer>, fx: &mut Effects) -> Outcome {
         let buffers = limit(buffers, LARGEST_TRANSFER_BYTES);
         buffers.iter().try_for_each(|&[address, len]| self.space.bytes(address, len).map(drop))?;
+        if !self.has_lock(Lock::Output) {
+            self.await_unlocked(Lock::Output)?;
+            self.draw_for_printing(total(&buffers), fx)?;
+            self.lock(Lock::Output)?;
+        }
         ready(self.io.try_mark_files(fx))?;
         while self.state.process.streamed_bytes < total(&buffers) {
             let rest = skip(buffers.clone(), self.state.process.streamed_bytes);
@@ -232,10 +239,12 @@ impl Thread {
             self.state.process.streamed_bytes +=
                 ready(self.io.try_write(stream, &bytes, fx))? as u64;
         }
+        self.system.v4.storage.end_write();
+        self.unlock_output();
         Ok(std::mem::take(&mut self.state.process.streamed_bytes))
     }
 
-    fn write_file(
+    pub(super) fn write_file(
         &mut self,
         file: u64,
         start: u64,
@@ -249,6 +258,7 @@ impl Thread {
             _ => limit(buffers, self.room_in_file(start)?),
         };
         let end = start.saturating_add(total(&buffers));
+        self.draw_for_write(file, start..end, fx)?;
         let more_bytes = self.check_storage(file, start..end, fx)?;
         self.fill_holes(file, start..end);
         if end > start && end <= LARGEST_FILE_BYTES && self.is_large(file, end) {
@@ -260,6 +270,7 @@ impl Thread {
             self.outdate_views(file, start..end);
             self.guard_past_end(file, 0);
             self.note_modified(Node::Written(file));
+            self.system.v4.storage.end_write();
             return Ok(done);
         }
         self.require_mapped(&buffers)?;
@@ -280,15 +291,22 @@ impl Thread {
         self.use_storage(more_bytes);
         self.io.note_changed_file();
         self.note_modified(Node::Written(file));
+        self.system.v4.storage.end_write();
         Ok(end - start)
     }
 
     pub(super) fn set_len(&mut self, file: u64, len: u64, fx: &mut Effects) -> Outcome {
+        if len > 0 {
+            self.require_whole(&Node::Written(file))?;
+        }
+        self.forget_tail(file);
+        self.note_rewriting(file);
         let old_len = self.contents(file).len;
         if self.check_unsigned(len)? < old_len {
             self.cut_views(file, len..old_len);
         } else if len > old_len {
             self.room_in_file(len - 1)?;
+            self.draw_for_write(file, len..len, fx)?;
         }
         let is_in_memory = len > old_len && !self.is_large(file, len);
         let more_bytes = if is_in_memory { self.check_storage(file, old_len..len, fx)? } else { 0 };
@@ -328,7 +346,10 @@ impl Thread {
             (Node::Written(file), 0) => {
                 self.extend_file(descriptor, end, fx).inspect(|_| self.fill_holes(file, start..end))
             }
-            (Node::Written(_), libc::FALLOC_FL_KEEP_SIZE) => Ok(0),
+            (node @ Node::Written(_), libc::FALLOC_FL_KEEP_SIZE) => {
+                self.note_modified_since_v4(node);
+                Ok(0)
+            }
             (Node::Written(file), PUNCH_HOLE) => {
                 self.fill_with_zeros(file, start..end, fx)?;
                 self.make_hole(file, start..end);
@@ -390,10 +411,9 @@ impl Thread {
         if capacity == 0 {
             return Ok(());
         }
-        let (mut blocks, spaces) =
-            (std::mem::take(&mut self.contents(file).blocks), &self.system.address_spaces);
+        let mut blocks = std::mem::take(&mut self.contents(file).blocks);
         while let Some(block) =
-            blocks.pop_if(|last| capacity - last.len() >= len && !spaces.has_mapped(last))
+            blocks.pop_if(|last| capacity - last.len() >= len && !self.system.has_mapped(last))
         {
             capacity -= block.len();
             self.space.free_block(block)?;
@@ -415,7 +435,9 @@ impl Thread {
 
     /// Sends out what the thread leaves in the job's folder, file after file.
     pub(in crate::thread) fn hand_over_files(&mut self, fx: &mut Effects) -> Outcome<()> {
+        self.note_last_stores()?;
         self.drop_loads();
+        self.hand_over_removals(fx)?;
         loop {
             self.hand_over_mode(fx)?;
             self.hand_over_length(fx)?;
@@ -431,7 +453,7 @@ impl Thread {
                 self.hand_over_blocks(file, &name, fx)?;
                 self.hand_over_chunks(file, &name, fx)?;
             }
-            self.hand_over_metadata(fx)?;
+            self.hand_over_change(fx)?;
             let tree = &mut self.state.process.tree;
             tree.made.pop_first();
             (tree.handed_over_bytes, self.modes.is_handed_over) = (0, false);

@@ -12,6 +12,7 @@
 //! with it. A [large one](super::large_files) goes on in chunks. Folders are implied by the paths of what they hold, and an input whose name ends in `/`
 //! implies one that is empty.
 
+use super::view::Obstacle;
 use crate::input_tree::{Given, below};
 use crate::job_files::Inputs;
 use crate::space::Block;
@@ -63,8 +64,8 @@ pub struct Tree {
     pub current_folder: String,
     /// The files and folders that the thread has made, by absolute path.
     pub made: super::names::Names,
-    /// The inputs that it has replaced, by absolute path. They never come back.
-    hidden: BTreeSet<String>,
+    /// The inputs that it has removed, replaced or [adopted](super::layer), by absolute path. They never come back.
+    pub hidden: BTreeSet<String>,
     pub contents: BTreeMap<u64, Contents>,
     pub files_made: u64,
     /// The last path in a folder of its own that the thread could not open.
@@ -73,6 +74,8 @@ pub struct Tree {
     pub last_refused: Option<String>,
     /// How much of the first output file has left, once the thread is exiting.
     pub handed_over_bytes: u64,
+    #[serde(skip)]
+    pub layer: super::layer::Layer,
 }
 
 /// Bytes beyond `len` are zeros.
@@ -123,8 +126,15 @@ impl Contents {
     }
 }
 
-/// The name under which a file that the thread leaves at `path` reaches its user, if it does.
+/// The name under which a file that the thread leaves at `path` reaches its user, if it does. With a view, it is
+/// absolute outside the working folder.
 pub fn delivered_name(path: &str, inputs: &Inputs) -> Option<String> {
+    if let Some(view) = &inputs.view {
+        let working = &view.view.working_folder;
+        let name =
+            path.strip_prefix(&tidewater_model::workspace::child(working, "")).unwrap_or(path);
+        return (path != working && !super::view::is_scratch(path, inputs)).then(|| name.into());
+    }
     let delivers_scratch = inputs.image.as_ref().is_some_and(|it| it.manifest.delivers_scratch);
     let as_scratch = || delivers_scratch.then(|| format!("tidewater-scratch{path}"));
     path.strip_prefix(JOB_FOLDER).map(String::from).or_else(as_scratch)
@@ -142,6 +152,7 @@ impl Tree {
             last_missed,
             last_refused,
             handed_over_bytes: 0,
+            layer: Default::default(),
         }
     }
 
@@ -164,7 +175,9 @@ impl Tree {
             "/dev/stdin" => Node::Stdin,
             "/dev/stdout" => Node::Stdout,
             "/dev/stderr" => Node::Stderr,
-            "/" | "/job" | "/tmp" | "/dev" => Node::Folder(path.into()),
+            "/" | "/tmp" | "/dev" => Node::Folder(path.into()),
+            _ if let Some(view) = &inputs.view => return self.find_in_view(path, view),
+            "/job" => Node::Folder(path.into()),
             _ if self.hidden.contains(path) => return None,
             _ if self.below(&format!("{path}/"), inputs, true).next().is_some() => {
                 Node::Folder(path.into())
@@ -180,24 +193,35 @@ impl Tree {
 
     /// The absolute path that `path` means in `folder`, with no link before its last part. If
     /// `follows_last`, that is none either. `None` if links go round in a circle. Adds to `folders` the
-    /// paths that must be ones, since a `.`, a `..` or a last slash follows them after a link.
+    /// paths that must be ones, since a `.`, a `..` or a last slash follows them after a link. Adds to `links` the view's that it meets.
     pub fn real_path(
         &self,
         folder: &str,
         path: &str,
         follows_last: bool,
         inputs: &Inputs,
-        folders: &mut Vec<String>,
-    ) -> Option<String> {
-        follow_links(folder, path, follows_last, folders, |real| match self.made.get(real) {
-            Some(Node::Link { target, .. }) => Some(target),
+        (folders, links): (&mut Vec<String>, &mut Vec<Node>),
+    ) -> Result<Option<String>, Obstacle> {
+        let mut obstacle = None;
+        let link_at = |real: &str| match self.made.get(real) {
+            Some(Node::Link { target, .. }) => Some(&target[..]),
             Some(_) => None,
+            None if let Some(view) = &inputs.view => {
+                let found = self.link_in_view(real, view).unwrap_or_else(|it| {
+                    obstacle.get_or_insert(it);
+                    None
+                });
+                links.extend(found.map(|it| Node::Link { path: real.into(), target: it.into() }));
+                found
+            }
             None => match inputs.tree.get(real) {
-                Some(Given::Link(target)) if !self.hidden.contains(real) => Some(target),
+                Some(Given::Link(target)) if !self.hidden.contains(real) => Some(&target[..]),
                 Some(_) => None,
                 None => inputs.image.as_ref()?.link_at(real),
             },
-        })
+        };
+        let real = follow_links(folder, path, follows_last, folders, link_at);
+        obstacle.map_or(Ok(real), Err)
     }
 
     /// One of the paths that lead to the node.
@@ -208,6 +232,12 @@ impl Tree {
             Node::Null => Some("/dev/null".into()),
             Node::Zero => Some("/dev/zero".into()),
             Node::Random => Some("/dev/urandom".into()),
+            Node::Input(nth)
+                if inputs.path_of(*nth).is_none_or(|it| self.hidden.contains(it))
+                    && inputs.view.is_some() =>
+            {
+                self.made.iter().find(|(_, it)| *it == node).map(|(path, _)| path.clone())
+            }
             Node::Input(nth) => inputs.path_of(*nth).map(String::from),
             _ => self.made.iter().find(|(_, it)| *it == node).map(|(path, _)| path.clone()),
         }
@@ -215,6 +245,9 @@ impl Tree {
 
     /// The names in a folder, in order.
     pub fn list(&self, folder: &str, inputs: &Inputs) -> BTreeSet<String> {
+        if let Some(view) = &inputs.view {
+            return self.list_in_view(folder, view);
+        }
         let prefix = format!("{}/", folder.trim_end_matches('/'));
         let shows_second_names =
             !prefix.starts_with(JOB_FOLDER) || inputs.tree.is_only_a_second_name(folder);
@@ -235,6 +268,8 @@ impl Tree {
         let prefix = format!("{}/", folder.trim_end_matches('/'));
         if prefix == "/" {
             return 1;
+        } else if let Some(view) = &inputs.view {
+            return self.links_in_view(folder, view);
         }
         let given = given_subfolders(folder, &prefix, inputs);
         let own = self.made.range(inside(folder)).filter_map(|(path, node)| {
@@ -299,7 +334,7 @@ impl Tree {
     /// To be called before something of the thread's own takes the place of `path`.
     pub fn hide_input(&mut self, path: &str, inputs: &Inputs) {
         if inputs.tree.get(path).is_some()
-            || inputs.image.is_some() && inputs.in_image(path).is_some()
+            || inputs.image.is_some() && inputs.view.is_none() && inputs.in_image(path).is_some()
         {
             self.hidden.insert(path.into());
         }
@@ -342,10 +377,13 @@ pub fn renamed(path: &str, from: &str, to: &str) -> Option<String> {
 }
 
 pub fn rename_keys<T>(map: &mut BTreeMap<Node, T>, from: &str, to: &str) {
-    let moving = map
-        .extract_if(Node::Folder(from.into()).., |node, _| node.clone().renamed(from, to) != *node);
-    let moved = Vec::from_iter(moving.map(|(node, value)| (node.renamed(from, to), value)));
-    map.extend(moved);
+    let link = |path: &str| Node::Link { path: path.into(), target: "".into() };
+    let end = inside(from).end;
+    for near in [Node::Folder(from.into())..Node::Folder(end.clone()), link(from)..link(&end)] {
+        let moving = map.extract_if(near, |node, _| node.clone().renamed(from, to) != *node);
+        let moved = Vec::from_iter(moving.map(|(node, value)| (node.renamed(from, to), value)));
+        map.extend(moved);
+    }
 }
 
 /// Every path inside a folder, since `0` is the character after `/`.
@@ -372,7 +410,7 @@ fn follow_links<'a>(
     path: &'a str,
     follows_last: bool,
     folders: &mut Vec<String>,
-    link_at: impl Fn(&str) -> Option<&'a str>,
+    mut link_at: impl FnMut(&str) -> Option<&'a str>,
 ) -> Option<String> {
     let start = if path.starts_with('/') { "" } else { folder };
     let mut ahead = Vec::from_iter(path.rsplit('/').chain(start.rsplit('/')));

@@ -1,6 +1,6 @@
-//! The CPU time and the peak of memory that `getrusage` and `wait4` report.
+//! The CPU time, the peak of memory and the transfers that `getrusage` and `wait4` report.
 
-use super::{fail, timers::timeval};
+use super::{fail, system_time::CpuTime, timers::timeval, transfer_counts::Counts};
 use crate::thread::{Outcome, Thread, ready};
 use serde::{Deserialize, Serialize};
 use tidewater_model::Behaviour;
@@ -28,6 +28,15 @@ impl Thread {
         peaks.own_bytes
     }
 
+    /// As [`Self::note_own_peak`] would give it, for any process.
+    pub(super) fn peak_of(&self, process: &super::processes::Member) -> u64 {
+        let noted_bytes = match process.number {
+            0 => self.state.process.peak_bytes,
+            number => self.system.additions.peaks.get(&number).map_or(0, |it| it.own_bytes),
+        };
+        noted_bytes.max(self.bytes_of(process))
+    }
+
     pub(super) fn peak_with_children(&self, process: u32) -> u64 {
         let peaks = self.system.additions.peaks.get(&process);
         peaks.map_or(0, |it| it.own_bytes.max(it.children_bytes))
@@ -53,13 +62,26 @@ impl Thread {
         let cpu_ns = ready(self.io.try_observe(process.children_cpu_ns, fx))?;
         process.children_cpu_ns = cpu_ns;
         let peaks = self.system.additions.peaks.get(&process.number);
-        self.put_usage(into, cpu_ns, peaks.map_or(0, |it| it.children_bytes))
+        let counts = self.system.v4.transfer_counts.of_children(process.number);
+        self.put_usage(
+            into,
+            self.divide_childrens_time(cpu_ns),
+            peaks.map_or(0, |it| it.children_bytes),
+            counts,
+        )
     }
 
-    pub(super) fn put_usage(&mut self, into: u64, cpu_ns: u64, peak_bytes: u64) -> Outcome {
+    pub(super) fn put_usage(
+        &mut self,
+        into: u64,
+        time: CpuTime,
+        peak_bytes: u64,
+        counts: Counts,
+    ) -> Outcome {
         let mut usage = [0; size_of::<libc::rusage>() / 8];
-        usage[..2].copy_from_slice(&timeval(cpu_ns));
+        usage[..4].copy_from_slice([time.user_ns, time.system_ns].map(timeval).as_flattened());
         usage[4] = peak_bytes >> 10;
+        usage[11..13].copy_from_slice(&counts.sectors());
         self.space.put_words(into, &usage)?;
         Ok(0)
     }

@@ -126,6 +126,7 @@ impl Thread {
     pub(super) fn conclude(&mut self, result: Result<u64, i32>) -> u64 {
         let fibre = &mut self.state.process.fibres.running;
         (fibre.task.call, fibre.task.now_ns) = (None, None);
+        self.system.v4.system_time.logged = [None; 2];
         if let Some(mask) = fibre.task.usual_mask.take_if(|_| result != Err(libc::EINTR)) {
             fibre.signals.mask = mask;
         }

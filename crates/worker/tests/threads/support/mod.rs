@@ -26,6 +26,8 @@ pub struct Plan {
     pub tracked: bool,
     /// No thread is granted more.
     pub quota_bytes: u64,
+    /// A request for more than this gets no answer.
+    pub unanswered_bytes: u64,
 }
 
 impl Plan {
@@ -35,6 +37,7 @@ impl Plan {
         let spec = JobSpec {
             recovery: Default::default(),
             has_remote_inputs: false,
+            cpus: 1,
             publishes: false,
             name: "program".into(),
             program: Digest([0; 32]),
@@ -67,6 +70,7 @@ impl Plan {
             timer_slack: Duration::ZERO,
             tracked: true,
             quota_bytes: u64::MAX,
+            unanswered_bytes: u64::MAX,
         }
     }
 
@@ -93,6 +97,7 @@ impl Plan {
             let setup = Setup {
                 owner: None,
                 remote: None,
+                late: None,
                 exe: env!("CARGO_BIN_EXE_tidewater-worker").into(),
                 job: &self.job,
                 program: &program,
@@ -101,7 +106,7 @@ impl Plan {
                 timer_slack: self.timer_slack,
                 short_slices: true,
                 spares_counter: false,
-                cgroup: None,
+                arbiter: None,
                 backlogs: Default::default(),
             };
             let spawn = if self.tracked { Worker::spawn } else { Worker::spawn_untracked };
@@ -142,6 +147,7 @@ pub struct Seen {
     pub extents: Vec<Extent>,
     pub charge_bytes: u64,
     pub needs: u64,
+    pub is_unanswered: bool,
     pub stdout: Vec<u8>,
     pub stderr: Vec<u8>,
     pub files: BTreeMap<String, Vec<u8>>,
@@ -267,7 +273,7 @@ impl Rig {
     }
 
     fn answer(&mut self, place: usize, id: ThreadId, event: Event) {
-        let quota_bytes = self.plan.quota_bytes;
+        let Plan { quota_bytes, unanswered_bytes, .. } = self.plan;
         let seen = self.seen(id);
         let replies = match event {
             Event::Broken(reason) => panic!("thread {id} broke: {reason}"),
@@ -341,11 +347,19 @@ impl Rig {
                     Stream::Mode(..)
                     | Stream::Modified(..)
                     | Stream::EmptyFolder(_)
+                    | Stream::Change(_)
+                    | Stream::ChangedAt(..)
+                    | Stream::ReadAt(..)
                     | Stream::Link(_) => {}
                     Stream::Spans(_) | Stream::Length(..) => panic!("no file is large here"),
+                    Stream::Captured | Stream::Commit(_) => {}
+                    Stream::Rollback(_) | Stream::Close(_) => panic!("no wide thread is lost here"),
                     Stream::Restart | Stream::Kept(..) => panic!("no thread is stopped here"),
                 }
                 vec![Command::Stored(Mark::default().after(&seen.output))]
+            }
+            Event::Need(Need::Memory { charge_bytes, .. }) if charge_bytes > unanswered_bytes => {
+                return seen.is_unanswered = true;
             }
             Event::Need(Need::Memory { charge_bytes, .. }) if charge_bytes > quota_bytes => {
                 vec![Command::Memory(Err("the quota is used up".into()))]
@@ -441,9 +455,18 @@ impl Rig {
         self.land(id, capture.record, pages.present, None).await;
     }
 
+    /// Moves a thread with `pages`, which are brought up to date as a checkpoint's are.
+    pub async fn move_by_changes(&mut self, id: ThreadId, pages: &mut Pages) {
+        let (to, capture) = (1 - self.seen(id).place, self.freeze(id, Purpose::Move).await);
+        self.update(id, pages);
+        self.prepare(id, to).await;
+        self.fill(to, &pages.present, pages);
+        self.land(id, capture.record, pages.present.clone(), None).await;
+    }
+
     /// Moves a thread over stale pages, and delivers the true ones afterwards: at first only those
-    /// that it asks for, then the rest in random order.
-    pub async fn move_ahead_of_pages(&mut self, id: ThreadId) {
+    /// that it asks for, then the rest in random order. Returns them all.
+    pub async fn move_ahead_of_pages(&mut self, id: ThreadId) -> Pages {
         self.until(|rig| rig.threads[&id].owed == 0).await;
         let (to, mut pages) = (1 - self.seen(id).place, Pages::default());
         let stale = self.update(id, &mut pages);
@@ -484,6 +507,7 @@ impl Rig {
             self.tell(to, id, Command::Delivered(next));
         }
         self.until(|rig| !rig.threads[&id].arriving).await;
+        pages
     }
 
     /// Takes the thread's place at the other worker, and drops the old copy.

@@ -1,0 +1,124 @@
+//! Remembers in which folders each job's changes have been applied.
+//!
+//! A job that runs after it sees those folders themselves. Elsewhere it is shown that job's changes, and fetching it applies those first.
+//! Each job has a file in the user's state folder. A zero ends each of its records, whose times are nanoseconds since 1970:
+//!
+//! ```text
+//! applied TIME FOLDER     where `/` says that the job changed nothing elsewhere
+//! withheld TIME FOLDER    the same, but the user was told that some changes were not applied
+//! superseded TIME PATH    a later job has changed it again
+//! done TIME PATH          it has had the job's change, so whatever else is there came afterwards
+//! ```
+
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+use tidewater_model::JobId;
+
+pub(crate) const KEPT_FOR: Duration = Duration::from_secs(180 * 24 * 3600);
+/// One job in so many looks for old files.
+const SWEEP_EVERY: u64 = 256;
+const APPLIED: &str = "applied";
+const WITHHELD: &str = "withheld";
+const DONE: &str = "done";
+const SUPERSEDED: &str = "superseded";
+
+/// No other process applies the job while this is held.
+pub struct FetchRecord {
+    file: File,
+    records: Vec<u8>,
+}
+
+impl FetchRecord {
+    pub fn lock(job: JobId) -> io::Result<Self> {
+        let path = path_of(job).ok_or_else(|| io::Error::other("there is no HOME"))?;
+        let folder = path.parent().expect("it lies in the state folder");
+        fs::create_dir_all(folder)?;
+        if job.0.is_multiple_of(SWEEP_EVERY) {
+            crate::cache::remove_old_files(folder, KEPT_FOR);
+        }
+        let file = File::options().append(true).create(true).open(&path)?;
+        // A network disk may have no locks.
+        _ = file.lock();
+        let mut records = fs::read(path)?;
+        records.truncate(records.iter().rposition(|&byte| byte == 0).map_or(0, |at| at + 1));
+        file.set_len(records.len() as u64)?;
+        Ok(Self { file, records })
+    }
+
+    /// The folders in which the job had been fetched before that time.
+    pub fn folders_of(job: JobId, before_ns: i64) -> BTreeSet<PathBuf> {
+        let records = path_of(job).and_then(|it| fs::read(it).ok()).unwrap_or_default();
+        let fetches = Self::parse(&records)
+            .filter(|it| [APPLIED, WITHHELD].contains(&it.0) && it.1 < before_ns);
+        fetches.map(|it| it.2.into()).collect()
+    }
+
+    /// The folders that have had all of the job's changes.
+    pub fn applied(&self) -> BTreeSet<&Path> {
+        self.paths(APPLIED)
+    }
+
+    /// The paths at which applying the job again would undo a later one's work.
+    pub fn superseded(&self) -> BTreeSet<&Path> {
+        self.paths(SUPERSEDED)
+    }
+
+    /// The paths at which the job's change must not be made a second time.
+    pub fn done(&self) -> BTreeSet<&Path> {
+        self.paths(DONE)
+    }
+
+    pub fn finish(
+        &mut self,
+        folders: &[PathBuf],
+        done: &[PathBuf],
+        is_any_withheld: bool,
+    ) -> io::Result<()> {
+        self.add(DONE, done)?;
+        self.add(if is_any_withheld { WITHHELD } else { APPLIED }, folders)?;
+        self.file.sync_data()
+    }
+
+    pub fn supersede(&mut self, paths: &[PathBuf]) -> io::Result<()> {
+        self.add(SUPERSEDED, if self.records.is_empty() { &[] } else { paths })
+    }
+
+    fn paths(&self, kind: &str) -> BTreeSet<&Path> {
+        Self::parse(&self.records).filter(|it| it.0 == kind).map(|it| it.2).collect()
+    }
+
+    fn add(&mut self, kind: &str, paths: &[PathBuf]) -> io::Result<()> {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
+        let (known, head) = (self.paths(kind), format!("{kind} {now} "));
+        let new = paths.iter().filter(|it| !known.contains(it.as_path()));
+        let new = new.flat_map(|it| [head.as_bytes(), it.as_os_str().as_bytes(), &[0]].concat());
+        let new = Vec::from_iter(new);
+        self.file.write_all(&new)
+    }
+
+    /// Each whole record's kind, number and path.
+    pub fn parse(records: &[u8]) -> impl Iterator<Item = (&str, i64, &Path)> {
+        records.split_inclusive(|&byte| byte == 0).filter_map(|record| {
+            let mut fields = record.strip_suffix(&[0])?.splitn(3, |&byte| byte == b' ');
+            let mut word = || str::from_utf8(fields.next()?).ok();
+            let (kind, time) = (word()?, word()?.parse().ok()?);
+            Some((kind, time, Path::new(OsStr::from_bytes(fields.next()?))))
+        })
+    }
+}
+
+fn path_of(job: JobId) -> Option<PathBuf> {
+    Some(state_folder("applied")?.join(job.to_string()))
+}
+
+/// A folder of `~/.local/state/tidewater`. `None` if the user has no home.
+pub fn state_folder(name: &str) -> Option<PathBuf> {
+    let named = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
+    let state = named.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?;
+    Some(state.join("tidewater").join(name))
+}

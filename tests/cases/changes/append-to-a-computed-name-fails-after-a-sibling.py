@@ -1,0 +1,19 @@
+#!/usr/bin/env python3
+"""As job-appends-after-a-sibling.py, but the command does not spell the name."""
+import os
+import subprocess
+
+from rig import BIN, SCRATCH, Cluster, verdict
+
+folder = SCRATCH / "project"
+folder.mkdir()
+(folder / "notes").write_text("old\n")
+with Cluster(nodes=2) as cluster:
+    words = [BIN, "run", "sh", "--", "-c", "echo up; sleep 4; echo mine >> not$(echo es)"]
+    run = subprocess.Popen(words, cwd=folder, env=os.environ | {"TIDEWATER_CONFIG": str(cluster.config)}, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE)
+    run.stdout.readline()
+    with (folder / "notes").open("a") as notes:
+        notes.write("theirs\n")
+    status = run.wait(60)
+notes = (folder / "notes").read_text()
+verdict((status, notes) == (0, "old\ntheirs\nmine\n"), f"status {status}, and the file has {notes!r}")

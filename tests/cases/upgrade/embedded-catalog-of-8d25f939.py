@@ -1,9 +1,0 @@
-#!/usr/bin/env python3
-"""A cluster with one controller is killed in mid-job under 8d25f939. It has pipelines, large files, a queue, a suspended job and one
-that is publishing. Under this build every job must finish as it would have."""
-import signal
-
-from mid_job import check_upgrade
-from past_releases import SECOND
-
-check_upgrade(SECOND, heads=1, how=signal.SIGKILL)
