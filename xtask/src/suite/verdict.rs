@@ -10,6 +10,7 @@ use std::process::ExitStatus;
 /// The exit statuses of `tests/cases/rig.py`.
 const BUG_SHOWED: i32 = 1;
 const COULD_NOT_TELL: i32 = 2;
+const TRIGGER_MISSED: i32 = 3;
 const SKIPPED: i32 = 77;
 /// With which a binary of tests in Rust ends, if any of them failed.
 const TESTS_FAILED: i32 = 101;
@@ -42,9 +43,9 @@ impl Verdict {
         match (kind, status.code()) {
             (Kind::Plain | Kind::Case, Some(0)) => Self::Passed,
             (Kind::Case | Kind::KnownCase, Some(SKIPPED)) => Self::Skipped,
-            (Kind::Case, Some(COULD_NOT_TELL)) => Self::CannotTell,
+            (Kind::Case, Some(COULD_NOT_TELL | TRIGGER_MISSED)) => Self::CannotTell,
             (Kind::Plain | Kind::Case, _) => Self::Failed,
-            (Kind::KnownCase, Some(0)) => Self::Unseen,
+            (Kind::KnownCase, Some(0 | TRIGGER_MISSED)) => Self::Unseen,
             // Python has the same status for a file that it cannot load.
             (Kind::KnownCase, Some(BUG_SHOWED)) if log.contains("BUG: ") => Self::Known,
             (Kind::KnownTests(count), Some(0)) if tests_run(log) == Some(count) => Self::Unseen,
@@ -143,6 +144,8 @@ mod tests {
         let verdict = |code, log| outcome(Kind::KnownCase, code, log).verdict;
         assert_eq!(verdict(1, "BUG: it hangs"), Verdict::Known);
         assert_eq!(verdict(0, "ok: it ended"), Verdict::Unseen);
+        assert_eq!(verdict(3, "missed: the round had ended"), Verdict::Unseen);
+        assert!(outcome(Kind::Case, 3, "missed: the round had ended").verdict.fails_the_run());
         assert!(verdict(1, "SyntaxError: invalid syntax").fails_the_run());
         assert!(verdict(2, "cannot tell: NameError").fails_the_run());
         assert!(Outcome::of(Kind::KnownCase, None, "").verdict.fails_the_run());
