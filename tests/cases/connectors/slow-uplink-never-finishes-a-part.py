@@ -1,0 +1,55 @@
+#!/usr/bin/env python3
+# Expected to fail.
+"""A slow store makes a job wait, and its files are then published (STORES.md). No fault. It takes over three minutes, and hardly any CPU.
+
+The way to S3 carries 4 Mbit/s, which is 4.5 minutes for this result of 128 MiB. Its 16 parts share that, and all are given up after 188 s,
+though each has moved all the time. They then begin again together, so none is ever stored. CONTROL=1 has a result of 16 MiB.
+
+Cause: `Connector::call` in crates/objects/src/http.rs gives each request a fixed time, as if it had 64 KiB/s to itself, whether or not its
+body is moving. `PARTS_AT_ONCE` in crates/controller/src/stores/lanes.rs sends 16 at once, however many have timed out."""
+import contextlib
+import socket
+import threading
+import time
+
+from listings import job_row
+from rig import Cluster, missed, until, verdict
+from s3 import S3Server
+from store_cases import CONTROL, MIB, about, allowing
+
+SIZE, BYTES_PER_S = (16 if CONTROL else 128) * MIB, 500e3
+server, turn, parts = S3Server(), threading.Lock(), []
+listener = socket.create_server(("127.0.0.1", server.port + 1))
+listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
+free_at = 0.0
+
+
+def pump(source, sink, is_upward):
+    global free_at
+    with contextlib.suppress(OSError):
+        while data := source.recv(1 << 14):
+            if is_upward:
+                parts.extend(data.split()[1:2] if data.startswith(b"PUT /bucket/") else [])
+                with turn:
+                    done_at = free_at = max(free_at, time.time()) + len(data) / BYTES_PER_S
+                time.sleep(max(0, done_at - time.time()))
+            sink.sendall(data)
+    with contextlib.suppress(OSError):
+        sink.shutdown(socket.SHUT_RDWR)
+
+
+def serve():
+    while True:
+        node, store = listener.accept()[0], socket.create_connection(("127.0.0.1", server.port))
+        for ends in (node, store, True), (store, node, False):
+            threading.Thread(target=pump, args=ends, daemon=True).start()
+
+
+threading.Thread(target=serve, daemon=True).start()
+server.use(endpoint := f"http://127.0.0.1:{server.port + 1}")
+with allowing(Cluster(nodes=2, cpus=1), endpoint) as cluster:
+    job = cluster.detach("--output=s3://bucket/out/", "--with=head", "bash", "--", "-c", f"head -c {SIZE} /dev/urandom > result")
+    repeats = lambda: len(parts) - len(set(parts))
+    until(lambda: time.sleep(2) or about(cluster, job).get("ended_at") or repeats() >= 8, 360) or missed(f"{len(parts)} parts were begun")
+    found = job_row(cluster, job)
+verdict(found["exit_status"] == 0, f"{repeats()} of {len(set(parts))} parts were sent again, and the job says: {found['reason'] or found['waiting']}")
