@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Expected to fail.
+# Needs root.
 """One tenant has at most a tenth of the leader's time, and its ordinary use must not stall other tenants. No fault.
 
 A tenant's first job holds most of its quota of memory. It queues 400 jobs of 16 ranks, which all start, since a thread is born small. Then each rank asks
@@ -12,14 +13,17 @@ CONTROL=1 has the ranks sleep without asking."""
 import time
 
 from guards_rig import CONTROL, ORDINARY, Api, cpu_seconds, digest_of, tenant
-from rig import Cluster, build, cannot_tell, missed, until, verdict
+from own_limits import keep_in_memory
+from rig import Cluster, build, missed, until, verdict
 
 JOBS, RANKS, MOST_PART = 400, 16, 0.25
+# On a slow machine this has written gigabytes.
+keep_in_memory(2)
 program = build(ORDINARY)
 with Cluster(nodes=2, cpus=1, memory="64GiB") as cluster:
     lab = tenant(cluster, "lab", "--max-memory", "21GiB")
     first = cluster.detach("--checkpoint-every", "never", program, "--", "reserve", 16 << 10, "say", "up", "rest", config=lab)
-    until(lambda: "up" in cluster.call("logs", first)[1], 120) or cannot_tell("the first job did not start")
+    until(lambda: "up" in cluster.call("logs", first)[1], 120) or missed("the first job did not start")
     api, ask_at = Api(cluster, lab), int(time.time()) + 15
     steps = ["at", str(ask_at), *([] if CONTROL else ["reserve", str(5 << 10)]), "rest"]
     job = {"name": "ordinary", "program": digest_of(cluster, program), "ranks": RANKS, "queue": True, "args": steps}

@@ -18,7 +18,7 @@ shared.mkdir()
 with Cluster(nodes=2, cpus=1) as cluster:
     lab = tenant(cluster, "lab", "--max-threads", 8, "--max-memory", "128MiB", "--max-storage", "16MiB", "--stores", shared.as_uri())
     job = cluster.detach("-n", 8, "--output", f"{shared.as_uri()}/", program, "--", 4000, 0 if CONTROL else 800, config=lab)
-    if not until(lambda: any(it["state"] == "succeeded" or "being published" in (it["waiting"] or "") for it in cluster.listing("jobs", job)), 120):
+    if not until(lambda: any(it["ended_at"] or "being published" in (it["waiting"] or "") for it in cluster.listing("jobs", job)), 120):
         missed(f"the job did not finish: {cluster.listing('jobs', job)}")
     before_s = cpu_seconds(cluster, "head0")
     until(lambda: cpu_seconds(cluster, "head0") > before_s + 1 or job_row(cluster, job)["ended_at"], 10)
