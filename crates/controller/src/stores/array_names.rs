@@ -29,10 +29,21 @@ pub struct Plan {
     pub has_suffix: Vec<bool>,
     /// The files of earlier tasks that it moves to those tasks' names, by their places among their paths.
     pub moves: BTreeMap<u32, BTreeSet<usize>>,
+    /// The same, for those that it wants too, but leaves where they are.
+    pub leaves: BTreeMap<u32, BTreeSet<usize>>,
     /// The tasks that must have published before it begins.
     pub awaited: BTreeSet<u32>,
     /// One of its paths that an earlier task wanted too.
     pub clash: Option<String>,
+}
+
+impl Plan {
+    /// Whether it wants the name of this file of an earlier task.
+    pub fn wants(&self, task: u32, nth: usize) -> bool {
+        [&self.moves, &self.leaves]
+            .iter()
+            .any(|it| it.get(&task).is_some_and(|it| it.contains(&nth)))
+    }
 }
 
 impl ArrayNames {
@@ -68,6 +79,9 @@ impl ArrayNames {
                 } else if other != key {
                     plan.awaited.insert(mover);
                 }
+            }
+            if let Some(Some(holder)) = self.wanted.get(key).filter(|_| self.first_keeps_name) {
+                plan.leaves.entry(holder.task).or_default().insert(holder.nth);
             }
             let clashes = is_file && (self.wanted.contains_key(key) || self.has_folder(key));
             if clashes {
@@ -126,6 +140,16 @@ mod tests {
             [&["a", "b"], &["a"], &["a", "c"]],
             [&["a.task-0", "b"], &["a.task-1"], &["a.task-2", "c"]],
         );
+    }
+
+    #[test]
+    fn a_name_is_wanted_whether_or_not_the_first_keeps_it() {
+        for first_keeps_name in [false, true] {
+            let mut names = ArrayNames::new(false, first_keeps_name);
+            names.add(0, &["a".into(), "b".into()]);
+            names.add(1, &["b".into()]);
+            assert_eq!([0, 1].map(|nth| names.plan(1).unwrap().wants(0, nth)), [false, true]);
+        }
     }
 
     #[test]

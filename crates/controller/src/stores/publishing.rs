@@ -161,8 +161,8 @@ impl Publisher<'_> {
             return Ok(());
         }
         let outputs = self.outputs(Some(first)).await?;
-        let is_own = |nth: &usize| plan.moves.get(&first).is_none_or(|it| !it.contains(nth));
-        let own = outputs.iter().enumerate().filter(|it| is_own(&it.0) && !it.1.about.is_folder);
+        let is_own = |nth| !plan.wants(first, nth);
+        let own = outputs.iter().enumerate().filter(|it| is_own(it.0) && !it.1.about.is_folder);
         all_of(Vec::from_iter(own.map(|it| self.hide_earlier(&it.1.name)))).await
     }
 
