@@ -89,6 +89,15 @@ impl Worker {
     }
 
     async fn gather(&self, job: JobId) -> Result<()> {
+        for other in self.leader.decide(|state| state.earlier_jobs_without_origin(job)).await? {
+            if let Some(file) = changes_of(&self.leader, other).await?.first() {
+                return Err(Error::Refused(format!(
+                    "job {other} left files, such as {:?}, but its client did not say in which folder it ran; \
+                     fetch that job, and submit this one without --after {other}",
+                    file.name
+                )));
+            }
+        }
         let (mut merged, mut authors) = (earlier::Merged::default(), Vec::new());
         for other in self.leader.decide(|state| state.earlier_jobs(job)).await? {
             let changes = changes_of(&self.leader, other.id).await?;
@@ -108,11 +117,12 @@ impl Worker {
         } else if !earlier.folders.is_empty() {
             let bytes = stored::encode(&earlier);
             let digest = Digest(blake3::hash(&bytes).into());
-            block_in_place(|| {
+            let write = || {
                 let mut writer = self.leader.store.blob_writer(digest)?;
                 writer.write_all(&bytes).and_then(|()| writer.finish())
-            })
-            .map_err(disk_error)?;
+            };
+            let write = async { block_in_place(write).map_err(disk_error) };
+            self.store_or_give_way(digest, bytes.len() as u64, write).await?;
             self.leader.store.secure(Item::Blob(digest)).await.map_err(disk_error)?;
             upload = Some((digest, bytes.len() as u64));
         }
@@ -126,7 +136,8 @@ impl Worker {
             return Ok(known.clone());
         }
         let store = &self.leader.store;
-        store.hold(Item::Blob(upload.digest)).await.map_err(disk_error)?;
+        let hold = async { store.hold(Item::Blob(upload.digest)).await.map_err(disk_error) };
+        self.store_or_give_way(upload.digest, upload.bytes, hold).await?;
         let bytes = block_in_place(|| store.blobs().read(upload.digest, 0, upload.bytes as usize));
         let earlier = stored::decode(&bytes.map_err(disk_error)?);
         let earlier = Arc::new(earlier.map_err(|why| Error::Invalid(why.to_string()))?);
@@ -144,11 +155,36 @@ impl Worker {
         let mut hasher = blake3::Hasher::new();
         self.read(bytes.parts(), &mut hasher).await?;
         let digest = Digest(hasher.finalize().into());
-        let mut writer = block_in_place(|| store.blob_writer(digest)).map_err(disk_error)?;
-        self.read(bytes.parts(), &mut writer).await?;
-        block_in_place(|| writer.finish()).map_err(disk_error)?;
+        let write = async {
+            let mut writer = block_in_place(|| store.blob_writer(digest)).map_err(disk_error)?;
+            self.read(bytes.parts(), &mut writer).await?;
+            block_in_place(|| writer.finish()).map_err(disk_error)
+        };
+        self.store_or_give_way(digest, hasher.count(), write).await?;
         store.secure(Item::Blob(digest)).await.map_err(disk_error)?;
         self.leader.decide(|state| state.bind_copy(job, path, digest, hasher.count())).await?
+    }
+
+    /// If `write` finds no room on this disk, and the others have some, one of those is left to begin the work again.
+    async fn store_or_give_way(
+        &self,
+        digest: Digest,
+        bytes: u64,
+        write: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let store = &self.leader.store;
+        let arrival = block_in_place(|| store.expect(bytes));
+        let written = write.await;
+        // Other copies may have taken the room meanwhile.
+        let lacks_now = || block_in_place(|| store.expect(bytes).lacked_bytes).and(Some(bytes));
+        if let Err(Error::Refused(_)) = written
+            && let Some(lacked_bytes) = arrival.lacked_bytes.or_else(lacks_now)
+            && store.others_have_room(lacked_bytes, Some(digest)).await
+        {
+            self.leader.lacks_room.notify_one();
+            return Err(Error::NotLeader);
+        }
+        written
     }
 
     async fn read(&self, parts: &[Part], to: &mut impl Write) -> Result<()> {

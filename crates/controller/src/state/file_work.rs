@@ -113,9 +113,8 @@ impl State {
         let before = after.iter().flat_map(|&it| self.earlier_ids(it).chain([it]));
         let mut before = BTreeSet::from_iter(before);
         let is_seen = |id: &JobId| {
-            self.jobs.get(id).map(|it| &it.submission).is_some_and(|it| {
-                tenant.covers(it.job.tenant) && it.terms.origin.is_some() && !it.job.spec.publishes
-            })
+            let job = self.jobs.get(id).map(|it| &it.submission.job);
+            job.is_some_and(|it| tenant.covers(it.tenant) && !it.spec.publishes)
         };
         let ids = asked.iter().flat_map(|it| it.parse()).filter(|it| before.remove(it));
         ids.filter(is_seen).map(|it| it.to_string()).collect()
@@ -161,6 +160,13 @@ impl State {
             })
         };
         self.earlier_ids(job).filter_map(describe).collect()
+    }
+
+    /// The rest of the jobs before it. Nobody knows where their files belong, or whether they have been fetched.
+    pub fn earlier_jobs_without_origin(&self, job: JobId) -> Vec<JobId> {
+        let lacks_origin =
+            |id: &JobId| self.jobs.get(id).is_some_and(|it| it.submission.terms.origin.is_none());
+        self.earlier_ids(job).filter(lacks_origin).collect()
     }
 
     /// Each job that has not ended, after one whose files it may yet read.
