@@ -12,7 +12,7 @@ use std::time::Duration;
 use tidewater_catalog::Contents;
 use tidewater_model::api::{DEFAULT_TENANT, TenantChange};
 use tidewater_model::stored::decode;
-use tidewater_model::{JobId, ThreadId, ThreadKey};
+use tidewater_model::{Behaviour, JobId, ThreadId, ThreadKey};
 use tidewater_protocol::entry::Entry;
 use tidewater_protocol::lineage::Lineage;
 use tidewater_scheduler::Planner;
@@ -49,7 +49,11 @@ impl State {
         let has_threads = |history: &History| history.end.is_none() && !history.is_queued;
         for (&id, job) in state.jobs.iter().filter(|(_, job)| has_threads(&job.history)) {
             let (spec, recoveries) = (&job.submission.job, job.history.recoveries);
-            let entries = entries.remove(&id).unwrap_or_default();
+            let mut entries = entries.remove(&id).unwrap_or_default();
+            if spec.behaviour < Behaviour::V4 {
+                // Such a job is granted nothing. This is what 0.3.0 had reserved, which its threads would never return.
+                entries.iter_mut().for_each(|(_, entry)| entry.storage = Default::default());
+            }
             state.directory.load_job(id, spec.home_bytes, recoveries, entries)?;
             if let Some(outcome) = job.history.stopping.clone() {
                 state.directory.stop_job(id, outcome);
