@@ -93,6 +93,8 @@ pub struct Writer {
     pub folder: Url,
     /// What nodes that have a shared `folder` mounted call its file system. Empty until that is known.
     pub places: Vec<String>,
+    /// As in 0.3.0, it marks the folders that it makes, and takes all that have no mark for the user's.
+    pub marks_folders: bool,
 }
 
 /// What a store has under some name.
@@ -102,7 +104,7 @@ pub enum Found {
     /// The node may not look.
     Hidden,
     Folder {
-        /// It is a home folder or a repository.
+        /// It is a home folder or a repository, or else it has no [mark](Writer::marks_folders).
         is_users: bool,
     },
     File {

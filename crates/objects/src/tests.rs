@@ -16,7 +16,7 @@ fn shared(dir: &Path, path: &str) -> Result<Location> {
 
 async fn writer(dir: &Path) -> Writer {
     let folder = format!("file://{}/ours/", dir.display()).parse().unwrap();
-    let writer = Writer { tag: "t".into(), folder, places: Vec::new() };
+    let writer = Writer { tag: "t".into(), folder, places: Vec::new(), marks_folders: false };
     shared(dir, "ours/").unwrap().prepare(writer.clone()).await.unwrap();
     writer
 }

@@ -111,7 +111,7 @@ impl JobStores {
 
     pub fn writer(&self, job: JobId) -> Option<Writer> {
         let (tag, places) = (job.to_string(), self.places.clone());
-        Some(Writer { tag, folder: self.output.clone()?, places })
+        Some(Writer { tag, folder: self.output.clone()?, places, marks_folders: false })
     }
 }
 

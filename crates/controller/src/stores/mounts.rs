@@ -88,7 +88,8 @@ impl StoreClient<'_> {
     /// What it prepares has a name of its own, so no node can mistake a leftover for that.
     fn prober(&self, folder: &Url) -> Self {
         let tag = format!("{:016x}", rand::random::<u64>());
-        let writer = Writer { tag, folder: folder.clone(), places: Vec::new() };
+        let marks_folders = self.writer.as_ref().is_some_and(|it| it.marks_folders);
+        let writer = Writer { tag, folder: folder.clone(), places: Vec::new(), marks_folders };
         self.for_writer(writer)
     }
 

@@ -217,7 +217,7 @@ impl Publisher<'_> {
             }
         }
         for (output, name) in outputs.iter_mut().zip(names) {
-            if name != output.name {
+            if name != output.name && self.behaviour >= Behaviour::V4 {
                 let [in_jobs, in_users] = [false, true].map(|is_users| {
                     OutputNames::default()
                         .choose(&output.name, "", |_| is_users)
@@ -246,6 +246,8 @@ impl Publisher<'_> {
             let first_unknown = OnceCell::new();
             let is_users = |folder: &Path| {
                 let name = output.name.split('/').nth(folder.iter().count());
+                // 0.3.0 went by the folder alone.
+                let name = name.filter(|_| self.behaviour >= Behaviour::V4);
                 let folder = folder.to_string_lossy();
                 guards_folders
                     && (name.is_some_and(gives_orders)

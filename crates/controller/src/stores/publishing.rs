@@ -38,6 +38,8 @@ pub struct Publisher<'a> {
 
 impl Publisher<'_> {
     pub async fn run(mut self) -> Result<()> {
+        let writer = self.client.writer.as_mut().expect("the job has an output");
+        writer.marks_folders = self.behaviour == Behaviour::V3;
         if self.folder.bucket().is_none() && self.client.stores.places.is_empty() {
             let places = self.client.find_places(self.folder).await?;
             self.record_places(places).await?;

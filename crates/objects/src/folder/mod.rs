@@ -4,6 +4,7 @@
 //! every path is resolved beneath the allowed folder, as it is opened.
 
 mod lock;
+mod marks;
 mod mounts;
 mod replacing;
 
@@ -26,8 +27,6 @@ use tidewater_model::output_names::is_hidden_earlier;
 const PARTIAL: [&str; 2] = [".tidewater-", ".partial"];
 /// Nodes with other uids may take over that folder. Nobody else can list it, or guess the names in it.
 const STAGING_MODE: u32 = 0o733;
-/// 0.3.0 noted there which folders it had made.
-const OLD_MARKS: &str = ".tidewater-marks";
 const PIECE_BYTES: usize = 64 << 10;
 const NO_WAITING: i32 = libc::O_NONBLOCK | libc::O_NOCTTY;
 
@@ -109,7 +108,7 @@ impl SharedFile {
             for entry in root.read_dir(self.path_of(&folder))? {
                 let name = entry?.file_name().into_string();
                 let name = name.map_err(|name| refusal(format!("{name:?} is not UTF-8")))?;
-                if name == OLD_MARKS
+                if name == marks::BESIDE
                     || is_hidden_earlier(&name)
                     || name.starts_with(PARTIAL[0]) && name.ends_with(PARTIAL[1])
                 {
@@ -237,6 +236,11 @@ impl SharedFile {
         Vec::from_iter(missing.zip(modes)).into_iter().rev().try_for_each(|(folder, mode)| {
             if found(root.open_dir(folder))?.is_some() {
                 return Ok(());
+            }
+            if let Some(writer) = self.writer.as_ref().filter(|it| it.marks_folders) {
+                let here = mounts::place_of(root, folder)?;
+                let is_local = writer.places.iter().chain([&here]).all(|it| marks::is_local(it));
+                return marks::make_folder(root, folder, mode, is_local);
             }
             let mode = u32::from(mode) & 0o777 | 0o700;
             let made = root.create_dir_with(folder, DirBuilder::new().mode(mode));

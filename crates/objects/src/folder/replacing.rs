@@ -25,7 +25,11 @@ impl SharedFile {
         let look = || {
             if self.url.is_folder() {
                 afresh(root, &path, || root.metadata(&path))?;
-                return Ok(Found::Folder { is_users: takes_orders(root, &path)? });
+                let is_users = match self.writer.as_ref().is_some_and(|it| it.marks_folders) {
+                    true => !super::marks::is_marked(root, &path)?,
+                    false => takes_orders(root, &path)?,
+                };
+                return Ok(Found::Folder { is_users });
             }
             renew_names(root, &path);
             let about = root.symlink_metadata(&path)?;
