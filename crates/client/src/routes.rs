@@ -195,17 +195,17 @@ impl Client {
     }
 
     pub fn files(&self, job: impl Display) -> Result<Vec<OutputFile>, Error> {
-        self.get(&format!("jobs/{}/files", escape(job)))
+        self.get(&format!("jobs/{}/files?changes=false", escape(job)))
     }
 
     /// Its files, links and empty folders.
     pub fn all_files(&self, job: impl Display) -> Result<Vec<OutputFile>, Error> {
-        self.get(&format!("jobs/{}/files?all=true", escape(job)))
+        self.get(&format!("jobs/{}/files?all=true&changes=false", escape(job)))
     }
 
     /// The same, for those of an array's tasks that have lost no output.
     pub fn files_of_intact_tasks(&self, job: impl Display) -> Result<Vec<OutputFile>, Error> {
-        self.get(&format!("jobs/{}/files?all=true&intact_tasks=true", escape(job)))
+        self.get(&format!("jobs/{}/files?all=true&changes=false&intact_tasks=true", escape(job)))
     }
 
     /// All that it has changed. With `intact_tasks`, only for those of an array's tasks that have lost no output.

@@ -13,7 +13,8 @@ use futures::TryStreamExt;
 use serde::Deserialize;
 use std::collections::BTreeSet;
 use std::time::Duration;
-use tidewater_model::api::{LogPage, LogRecord, LogStream};
+use tidewater_model::api::{LogPage, LogRecord, LogStream, OutputFile};
+use tidewater_model::changes::{Base, Change, Edit};
 use tidewater_model::{JobRef, ThreadId};
 use tidewater_protocol::wire::control::Stream;
 use tokio::time::Instant;
@@ -52,8 +53,8 @@ pub struct Selection {
     #[serde(default)]
     all: bool,
     /// Adds removals, renames and what lies outside the working folder, which it would take for files too.
-    #[serde(default)]
-    changes: bool,
+    /// One that does not say is refused if there are any, since it would take the rest for all.
+    changes: Option<bool>,
 }
 
 pub async fn log(
@@ -136,7 +137,18 @@ pub async fn files(
     if all {
         tokio::task::block_in_place(|| files.extend(listing.links_and_empty_folders()));
     }
-    if changes {
+    if changes.is_none() {
+        let others = listing.other_changes().filter(needs_changes);
+        let all = files.iter().filter(|it| needs_changes(it)).cloned().chain(others);
+        let mut wanted = all.filter(|file| task.is_none() || file.task == task);
+        if let Some(OutputFile { name, .. }) = tokio::task::block_in_place(|| wanted.next()) {
+            return Err(Error::Refused(format!(
+                "job {job} changed files in ways that this client cannot apply, such as {name:?}; \
+                 fetch it with the cluster's own release of tidewater, or ask with changes=true"
+            )));
+        }
+    }
+    if changes == Some(true) {
         tokio::task::block_in_place(|| files.extend(listing.other_changes()));
     } else {
         files.retain(|file| file.change.is_none() || !file.name.starts_with('/'));
@@ -151,6 +163,18 @@ pub async fn files(
         files.retain(|file| tasks.contains(&file.task));
     }
     Ok(super::listing::of(files))
+}
+
+/// Whether this is more than a whole file, a link or a folder in the working folder.
+fn needs_changes(file: &OutputFile) -> bool {
+    let Some(Change { edit, was, .. }) = &file.change else { return false };
+    match (edit, was) {
+        (Edit::Removed | Edit::Kept { .. }, _) => true,
+        // Only what it added was delivered.
+        (Edit::Appended { at: 0 }, Some(Base::File(old))) if old.bytes > 0 => true,
+        (Edit::Folder, Some(Base::Folder(_))) => false,
+        _ => file.name.starts_with('/'),
+    }
 }
 
 pub async fn origin(caller: Caller, Path(job): Path<String>) -> Result<impl IntoResponse> {
