@@ -21,6 +21,8 @@ A crash was the lucky outcome.
 
 Marking another register would have cost nothing, and only moved the trap. Upper halves and AVX-512's registers are still cleared. No runtime that was tried keeps anything there across a call.
 
+[Since then](go-counts-from-minus-one.md) it keeps them all.
+
 **The loader was checked all the same.** 2,336 ELF files in `/usr/bin` and two conda environments have 15 kinds of layout. A kind is the order of the segments, what each allows, whether it has a gap or a shared page
 before it, whether it ends in zeros, and the alignment. For each, and for twelve more that packers, `patchelf` and odd linker flags make, a file with those segments is filled with random bytes and a probe, which prints each page's hash and access.
 It is run natively, as a job's static program, as shipped code and as a copy. 54 of those 81 starts differed:

@@ -2,7 +2,13 @@
 
 use crate::{builds::Build, root, run, target_dir};
 use anyhow::{Context, Result};
-use std::{env, ffi::OsString, fs, path::PathBuf, process::Command};
+use std::{
+    env,
+    ffi::OsString,
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 /// A program or a file that some tests are skipped without, and the Debian package that has it.
 const PACKAGES: &[(&str, &str)] = &[
@@ -111,6 +117,7 @@ pub fn can_mount_disks() -> bool {
 /// `PATH`, the administrator's tools, and those that have been fetched.
 pub fn search_path() -> OsString {
     let mut path = s3_server_dir().join("bin:").into_os_string();
+    path.push(go_dir().join("bin:"));
     path.push(env::var_os("PATH").unwrap_or_default());
     path.push(":/usr/sbin:/sbin:");
     path.push(unpacked_dir().join("usr/bin"));
@@ -146,18 +153,32 @@ pub fn ensure_s3_server() -> Result<()> {
     if help.is_ok_and(|help| String::from_utf8_lossy(&help.stdout).contains("--auth-key")) {
         return Ok(());
     }
+    fetch_from_conda_forge("rclone>=1.69", &s3_server_dir())
+        .context("cannot fetch an S3 server; put micromamba, or rclone 1.69 or later, on PATH")
+}
+
+/// Fetches conda-forge's Go, unless one as new is at hand. Older ones ask less of the vDSO.
+pub fn ensure_go() -> Result<()> {
+    let mut probe = Command::new("go");
+    let tags = probe
+        .args(["list", "-f", "{{context.ReleaseTags}}", "runtime"])
+        .env("PATH", search_path())
+        .output();
+    if tags.is_ok_and(|tags| String::from_utf8_lossy(&tags.stdout).contains("go1.26")) {
+        return Ok(());
+    }
+    fetch_from_conda_forge("go-nocgo>=1.26", &go_dir())
+        .context("cannot fetch Go; put micromamba, or Go 1.26 or later, on PATH")
+}
+
+fn fetch_from_conda_forge(package: &str, dir: &Path) -> Result<()> {
     run(Command::new("micromamba")
-        .args([
-            "create",
-            "--quiet",
-            "--yes",
-            "--channel",
-            "conda-forge",
-            "rclone>=1.69",
-            "--prefix",
-        ])
-        .arg(s3_server_dir()))
-    .context("cannot fetch an S3 server; put micromamba, or rclone 1.69 or later, on PATH")
+        .args(["create", "--quiet", "--yes", "--channel", "conda-forge", package, "--prefix"])
+        .arg(dir))
+}
+
+fn go_dir() -> PathBuf {
+    target_dir().join("tools/go")
 }
 
 fn s3_server_dir() -> PathBuf {

@@ -73,6 +73,7 @@ pub fn main(options: Options) -> Result<()> {
         tools::install_packages(),
         tools::ensure_etcd(),
         tools::ensure_s3_server(),
+        tools::ensure_go(),
         tools::ensure_snakemake(),
     ];
     for error in fetched.into_iter().flat_map(Result::err) {

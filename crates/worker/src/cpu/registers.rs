@@ -162,7 +162,7 @@ impl IndexMut<Reg> for Registers {
 /// x87, SSE, AVX, the three of AVX-512, and APX. AMX needs a permission that threads cannot get.
 const THREAD_COMPONENTS: u64 = 0b1110_0111 | 1 << 19;
 const X87: Range<usize> = 0..160;
-pub(super) const SSE: Range<usize> = 160..416;
+const SSE: Range<usize> = 160..416;
 pub(super) const MXCSR: Range<usize> = 24..28;
 pub(super) const IN_USE: Range<usize> = 512..520;
 /// Without this bit, the registers have been cleared and the thread expects nothing of them.
@@ -238,7 +238,7 @@ impl Vectors {
         self.bytes_mut()[IN_USE].copy_from_slice(&components.to_le_bytes());
     }
 
-    /// After a copy from a signal frame: forgets the components that are not a thread's.
+    /// After `xsave`, or a copy from a signal frame: forgets the components that are not a thread's.
     pub fn keep_thread_components(&mut self) {
         if self.in_use() & SSE_IN_USE == 0 {
             self.bytes_mut()[SSE].fill(0);
@@ -248,8 +248,7 @@ impl Vectors {
 
     /// After a call at the gate, which stored just the control words and the x87 status word. Only
     /// they and the exception flags outlive a function call, so all else goes back to zero.
-    /// A call of the vDSO also stored the SSE registers, which it may keep.
-    pub fn keep_control_words(&mut self, keeps_sse: bool) {
+    pub fn keep_control_words(&mut self) {
         const X87_EXCEPTION_FLAGS: u8 = 0x3f;
         let bytes = self.bytes_mut();
         bytes[2] &= X87_EXCEPTION_FLAGS;
@@ -258,7 +257,7 @@ impl Vectors {
             bytes[3..MXCSR.start].fill(0);
             bytes[MXCSR.end..X87.end].fill(0);
         }
-        self.set_in_use(u64::from(!x87_is_default) | if keeps_sse { SSE_IN_USE } else { 0 });
+        self.set_in_use((!x87_is_default).into());
     }
 }
 

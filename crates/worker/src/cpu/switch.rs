@@ -17,7 +17,7 @@
 //! by a jump, not by `sigreturn`, which is sound because no signal is ever blocked.
 
 use super::registers::{
-    DEFAULT_MXCSR, DEFAULT_X87_CONTROL, FORMAT, GENERAL_COUNT, IN_USE, MXCSR, PLAIN_FLAGS, SSE,
+    DEFAULT_MXCSR, DEFAULT_X87_CONTROL, FORMAT, GENERAL_COUNT, IN_USE, MXCSR, PLAIN_FLAGS,
     SSE_IN_USE, TRAP_FLAG, Zeroing,
 };
 use super::{Reg, Registers, vdso};
@@ -125,8 +125,9 @@ pub struct Station {
     x87_control: Cell<u16>,
     zeroing: Zeroing,
     marking: Marking,
-    /// A call of the vDSO keeps `xmm0` to `xmm15`. Linux's does, and Go counts on that.
-    vdso_keeps: bool,
+    /// Calls from this number up keep every vector register. Linux's vDSO does, and Go counts on that.
+    first_keeping_call: u64,
+    components: u64,
     interrupted: AtomicBool,
     came_by_gate: Cell<bool>,
     /// Set by the handler, if it is what ends an entry.
@@ -150,7 +151,12 @@ impl Station {
             x87_control: Cell::new(0),
             zeroing: FORMAT.zeroing,
             marking: Marking::of(job),
-            vdso_keeps: job.behaviour >= Behaviour::V4,
+            first_keeping_call: if job.behaviour >= Behaviour::V4 {
+                vdso::FIRST_CALL
+            } else {
+                u64::MAX
+            },
+            components: FORMAT.mask,
             interrupted: AtomicBool::new(false),
             came_by_gate: Cell::new(false),
             trap: Cell::new(None),
@@ -206,10 +212,12 @@ impl Station {
                 registers.vectors.keep_thread_components();
                 trap
             }
+            (None, true) if registers[Reg::Rdi] >= self.first_keeping_call => {
+                registers.vectors.keep_thread_components();
+                Trap::Gate
+            }
             (None, true) => {
-                registers
-                    .vectors
-                    .keep_control_words(self.vdso_keeps && registers[Reg::Rdi] >= vdso::FIRST_CALL);
+                registers.vectors.keep_control_words();
                 Trap::Gate
             }
             (None, false) => Trap::Interrupt,
@@ -376,11 +384,8 @@ global_asm!(
     "cmp byte ptr gs:[{interrupted}], 0",
     "jne .Lleave",
     "mov rcx, gs:[{vectors}]",
-    // After the gate no vector register is in use but those that the vDSO keeps. The x87 unit must be as new already.
-    "cmp qword ptr [rcx + {in_use}], 0; je .Lcheck_x87",
-    "cmp qword ptr [rcx + {in_use}], {sse}; jne .Lrestore_vectors",
-    "mov rax, [rdi + 16*8]; cmp rax, gs:[{gate_return}]; jne .Lrestore_vectors",
-    ".Lcheck_x87:",
+    // After the gate no vector register is in use. The x87 unit must be as new already.
+    "cmp qword ptr [rcx + {in_use}], 0; jne .Lrestore_vectors",
     "fnstsw ax; test ax, ax; jnz .Lrestore_vectors",
     "fnstcw gs:[{x87_control}]",
     "cmp word ptr gs:[{x87_control}], {default_x87_control}; jne .Lrestore_vectors",
@@ -392,25 +397,15 @@ global_asm!(
     "kxorw k\\n, k\\n, k\\n",
     ".endr",
     ".Lzero_avx:",
-    "vzeroall; ldmxcsr [rcx + {mxcsr}]",
-    "test byte ptr [rcx + {in_use}], {sse}; jz .Lvectors_done",
-    ".irp n, 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15",
-    "movaps xmm\\n, [rcx + {xmm0} + 16*\\n]",
-    ".endr",
-    "jmp .Lvectors_done",
+    "vzeroall; ldmxcsr [rcx + {mxcsr}]; jmp .Lvectors_done",
     ".Lrestore_vectors:",
     "mov eax, esi; xor edx, edx; xrstor64 [rcx]",
     ".Lvectors_done:",
-    "test byte ptr [rcx + {in_use}], {sse}; jz .Lmark_xmm15",
-    // After the vDSO, only the registers that it does not keep are marked.
-    "cmp byte ptr gs:[{vdso_keeps}], 0; je .Lmarked",
-    "mov rax, [rdi + 16*8]; cmp rax, gs:[{gate_return}]; je .Lmark_others; jmp .Lmarked",
-    ".Lmark_xmm15:",
-    "cmp byte ptr gs:[{marking}], {xmm15}; jb .Lmarked",
-    "pcmpeqd xmm15, xmm15",
-    ".Lmark_others:",
-    "cmp byte ptr gs:[{marking}], {xmm15}; jbe .Lmarked",
+    "test byte ptr [rcx + {in_use}], {sse}; jnz .Lmarked",
+    "cmp byte ptr gs:[{marking}], {xmm15}; jb .Lmarked; je .Lmark_xmm15",
     "vpternlogd xmm31, xmm31, xmm31, 0xff; kxnorw k7, k7, k7",
+    ".Lmark_xmm15:",
+    "pcmpeqd xmm15, xmm15",
     ".Lmarked:",
     "mov rax, [rdi + {fs_base}]; wrfsbase rax",
     "mov rax, [rdi + 16*8]; cmp rax, gs:[{gate_return}]; je .Lregisters",
@@ -438,12 +433,9 @@ global_asm!(
     "mov qword ptr [rax + 17*8], {plain_flags}",
     "rdfsbase rcx; mov [rax + {fs_base}], rcx",
     "mov rcx, gs:[{vectors}]",
-    "cmp rdi, {first_vdso_call}; jb .Lcontrol_words",
-    ".irp n, 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15",
-    "movaps [rcx + {xmm0} + 16*\\n], xmm\\n",
-    ".endr",
-    ".Lcontrol_words:",
+    "cmp rdi, gs:[{first_keeping_call}]; jae .Lsave_vectors",
     "fnstcw [rcx]; fnstsw [rcx + 2]; stmxcsr [rcx + {mxcsr}]",
+    ".Lvectors_saved:",
     "ldmxcsr gs:[{default_mxcsr}]; cld",
     "mov rax, gs:[{runner_fs_base}]; wrfsbase rax",
     ".Lleave:",
@@ -451,6 +443,8 @@ global_asm!(
     "mov qword ptr gs:[{registers}], 0",
     "pop r15; pop r14; pop r13; pop r12; pop rbp; pop rbx",
     "pop rax; jmp rax",
+    ".Lsave_vectors:",
+    "mov eax, gs:[{components}]; xor edx, edx; xsave64 [rcx]; jmp .Lvectors_saved",
     //
     "tidewater_signal:",
     "rdgsbase r8",
@@ -479,9 +473,8 @@ global_asm!(
     zeroing = const offset_of!(Station, zeroing),
     avx = const Zeroing::Avx as u8,
     marking = const offset_of!(Station, marking),
-    vdso_keeps = const offset_of!(Station, vdso_keeps),
-    first_vdso_call = const vdso::FIRST_CALL,
-    xmm0 = const SSE.start,
+    first_keeping_call = const offset_of!(Station, first_keeping_call),
+    components = const offset_of!(Station, components),
     xmm15 = const Marking::Xmm15 as u8,
     sse = const SSE_IN_USE,
     in_use = const IN_USE.start,
