@@ -131,7 +131,9 @@ calls! {
     ) {
         let group = Group::get(group);
         let ranks = array(ranges, length(count)).iter().flat_map(|&[first, last, stride]| {
-            let steps = (last - first).checked_div(stride).unwrap_or_else(|| fatal!("a stride is 0"));
+            // It is rounded down, so a range that leads away from its end is empty.
+            let steps = ((last - first) * stride.signum()).checked_div_euclid(stride.saturating_abs());
+            let steps = steps.unwrap_or_else(|| fatal!("a stride is 0"));
             (0..=steps).map(move |step| first + step * stride)
         });
         put(newgroup, listed(ranks.map(|rank| group.member(group.index(rank)))));
