@@ -19,6 +19,8 @@ use tidewater_protocol::wire::worker::PART_BYTES;
 pub struct Writer {
     /// Encoded, and not yet handed out.
     ready: Vec<u8>,
+    /// What is left of the payload in hand, or at last of the trailer.
+    rest: Bytes,
     payloads: vec::IntoIter<Bytes>,
     trailer: Bytes,
     left_bytes: u64,
@@ -33,7 +35,7 @@ impl Writer {
             |it| postcard::serialize_with_flavor(it, Size::default()).expect("it only counts");
         let left_bytes = ready.len() + payloads.iter().map(size).sum::<usize>() + encoded.len();
         let (payloads, trailer) = (payloads.into_iter(), encoded.into());
-        Self { ready, payloads, trailer, left_bytes: left_bytes as u64 }
+        Self { ready, rest: Bytes::new(), payloads, trailer, left_bytes: left_bytes as u64 }
     }
 
     pub fn left_bytes(&self) -> u64 {
@@ -46,11 +48,14 @@ impl Writer {
         self.left_bytes -= len as u64;
         self.ready.reserve(len);
         while self.ready.len() < len {
-            match self.payloads.next() {
-                Some(payload) => encode(&payload, &mut self.ready),
-                None => {
-                    self.ready.extend_from_slice(&self.trailer.split_to(len - self.ready.len()))
-                }
+            if !self.rest.is_empty() {
+                let piece = self.rest.split_to(self.rest.len().min(len - self.ready.len()));
+                self.ready.extend_from_slice(&piece);
+            } else if let Some(payload) = self.payloads.next() {
+                encode(&payload.len(), &mut self.ready);
+                self.rest = payload;
+            } else {
+                self.rest = std::mem::take(&mut self.trailer);
             }
         }
         let later = self.ready.split_off(len);

@@ -6,7 +6,7 @@
 
 use super::id_set::IdSet;
 use super::incoming::{Answer, Incoming};
-use super::limits::{Backoff, INBOX_BYTES};
+use super::limits::{Backoff, FRAGMENT_BYTES, INBOX_BYTES};
 use super::luggage::Body;
 use super::post::{Diverged, Key, Post};
 use super::promises::{Promise, Promises};
@@ -67,8 +67,9 @@ impl Inbox {
         self.bytes
     }
 
+    /// What the thread's messages to itself count for towards their limit.
     pub fn bytes_on(&self, key: Key) -> u64 {
-        self.streams.get(&key).map_or(0, |stream| stream.bytes)
+        self.streams.get(&key).map_or(0, Incoming::uncut_bytes)
     }
 
     /// Whether only a rollback may have kept the thread from reading what is here.
@@ -178,10 +179,21 @@ impl Inbox {
         }
     }
 
+    /// It is cut up like any other, so that a record or a move never has to copy all of it at once.
     pub fn push_own(&mut self, key: Key, message: &[u8]) {
         let arrival = self.next_serial();
         self.streams.entry(key).or_default();
-        self.change(key, |stream| stream.queue(Bytes::copy_from_slice(message), 0, arrival));
+        let mut rest = message;
+        self.change(key, |stream| {
+            loop {
+                let (bytes, after) = rest.split_at(rest.len().min(FRAGMENT_BYTES as usize));
+                rest = after;
+                stream.queue(Bytes::copy_from_slice(bytes), rest.len() as u32, arrival);
+                if rest.is_empty() {
+                    break;
+                }
+            }
+        });
     }
 
     /// Makes sure that the next message on this stream is admitted.

@@ -93,6 +93,11 @@ impl Incoming {
         Some((first.arrival, first.bytes.len() + first.rest as usize))
     }
 
+    /// What its messages, which must be whole, would cost in one piece each. A replay repeats this answer.
+    pub fn uncut_bytes(&self) -> u64 {
+        self.bytes - (self.unread.len() as u64 - self.messages as u64) * FRAGMENT_OVERHEAD_BYTES
+    }
+
     pub fn set_arrivals(&mut self, arrival: u64) {
         self.unread.iter_mut().for_each(|piece| piece.arrival = arrival);
     }
@@ -124,7 +129,7 @@ impl Incoming {
         }
     }
 
-    /// Queues a fragment. A thread's messages to itself come straight here, each in one piece.
+    /// Queues a fragment. A thread's messages to itself come straight here.
     pub fn queue(&mut self, bytes: Bytes, rest: u32, arrival: u64) {
         self.bytes += cost(&bytes);
         self.unread.push_back(Piece { bytes: bytes.into(), rest, arrival });
