@@ -158,6 +158,9 @@ pub struct ThreadIo {
     /// Its job was admitted at [`Behaviour::V1`]. The worker says so again after each landing.
     #[serde(skip)]
     is_v1: bool,
+    /// Another of its fibres may yet send it mail. The worker says so before each receive.
+    #[serde(skip)]
+    pub may_send_itself: bool,
     #[serde(skip)]
     resending: stop::Resending,
     /// Set if it cannot replay. It is saved apart: see [`Self::commits`].
@@ -291,6 +294,7 @@ impl ThreadIo {
             resend_at: None,
             cramped: None,
             is_v1: false,
+            may_send_itself: false,
             resending: Default::default(),
             commits: None,
         };

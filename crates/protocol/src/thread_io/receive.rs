@@ -158,7 +158,9 @@ impl ThreadIo {
             return Poll::Ready(outcome);
         }
         let mut post = fx.post(self.identity);
+        let other = from.filter(|&peer| peer != self.me());
         match from {
+            Some(_) if other.is_none() => {}
             Some(peer) => self.inbox.await_stream(Key { peer, port }, &mut post),
             None => self.inbox.await_port(port, &mut post),
         }
@@ -178,10 +180,10 @@ impl ThreadIo {
             ends_at_stall,
             ends_at_news,
             expired: false,
-            poll_at: from.map(|_| fx.now + Backoff::WAITING.after(0)),
+            poll_at: other.map(|_| fx.now + Backoff::WAITING.after(0)),
             polls: 0,
             has_stalled: false,
-            retry: (from.filter(|&peer| {
+            retry: (other.filter(|&peer| {
                 peer.rank().is_none() && self.inbox.is_unheard(Key { peer, port })
             }))
             .map(|_| (fx.now + Backoff::UNHEARD.after(0), 0)),
@@ -190,7 +192,7 @@ impl ThreadIo {
         if has_news || wait.deadline.is_some_and(|deadline| deadline <= fx.now) {
             self.polled_at = Some(fx.now);
             self.inbox.pass_over();
-            if let Some(peer) = from {
+            if let Some(peer) = other {
                 self.inbox.note_timeout(Key { peer, port }, &mut fx.post(self.identity));
             }
             let has_stalled = ends_at_news && wait.has_stalled && !self.is_v1;
@@ -206,8 +208,10 @@ impl ThreadIo {
         if self.inbox.next_len(key).is_some() {
             return Some(Entry::Sender(peer));
         }
-        // A thread that waits for itself cannot send.
-        (peer == self.me() || self.inbox.has_ended(key)).then_some(Entry::SenderEnded)
+        // A thread that waits for itself cannot send, unless it only looks on behalf of one fibre.
+        let has_ended =
+            if peer == self.me() { !self.may_send_itself } else { self.inbox.has_ended(key) };
+        has_ended.then_some(Entry::SenderEnded)
     }
 
     /// Whether the thread is blocked in a receive that this stream would end, and will not give up.

@@ -102,6 +102,7 @@ impl Thread {
             true => Some(Duration::ZERO),
             false => (left_ns != Receive::FOREVER).then(|| Duration::from_nanos(left_ns)),
         };
+        self.io.may_send_itself = only_looks && self.behaves_as(Behaviour::V4);
         let found = ready(self.io.try_receive(from, port, timeout, fx))?;
 
         let fibres = &mut self.state.process.fibres;
