@@ -13,7 +13,7 @@ use landlock::{ABI, Access, AccessFs, AccessNet, Ruleset, RulesetAttr, Scope};
 use seccompiler::{
     BpfProgram, SeccompAction,
     SeccompCmpArgLen::{Dword, Qword},
-    SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule, TargetArch,
+    SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule, TargetArch, sock_filter,
 };
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -66,6 +66,28 @@ pub fn close_file_system() -> Result<(), Box<dyn Error>> {
         .scope(Scope::from_all(ABI::V6))?;
     ruleset.create()?.restrict_self()?;
     Ok(())
+}
+
+/// Has a call at the kernel's vsyscall page raise SIGSYS, as a thread's system calls do. Only seccomp is shown those.
+/// By the time of the signal the call has returned, so none that may be made again could come this way.
+pub fn trap_vsyscalls() -> Result<(), Box<dyn Error>> {
+    use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W};
+    const NUMBER_AT: u32 = 0;
+    const CALLERS_HIGH_HALF_AT: u32 = 12;
+    let step = |code: u32, k, jt, jf| sock_filter { code: code as u16, jt, jf, k };
+    // The number comes first, so that the kernel can go on remembering its verdict on every other call.
+    let filter = [
+        step(BPF_LD | BPF_W | BPF_ABS, NUMBER_AT, 0, 0),
+        step(BPF_JMP | BPF_JEQ, libc::SYS_gettimeofday as u32, 2, 0),
+        step(BPF_JMP | BPF_JEQ, libc::SYS_time as u32, 1, 0),
+        step(BPF_JMP | BPF_JEQ, libc::SYS_getcpu as u32, 0, 3),
+        step(BPF_LD | BPF_W | BPF_ABS, CALLERS_HIGH_HALF_AT, 0, 0),
+        step(BPF_JMP | BPF_JEQ, u32::MAX, 0, 1),
+        step(BPF_RET, libc::SECCOMP_RET_TRAP, 0, 0),
+        // The other filter still has its say.
+        step(BPF_RET, libc::SECCOMP_RET_ALLOW, 0, 0),
+    ];
+    Ok(seccompiler::apply_filter_all_threads(&filter)?)
 }
 
 /// Filters the system calls of every kernel thread in the process.

@@ -131,6 +131,9 @@ fn start() -> Result<Infallible> {
     // Or it could hoard the sockets of links that have been closed.
     let descriptors = Some((4 * MOST_LINKS + greeting.bells) as u64);
     setrlimit(Resource::Nofile, Rlimit { current: descriptors, maximum: descriptors })?;
+    if world.program.job.behaviour >= tidewater_model::Behaviour::V4 {
+        sandbox::trap_vsyscalls()?;
+    }
     sandbox::close_system_calls(&world.program.files.cache().memory, remote.map(|it| &it.slots))?;
     Control::new(world).run()
 }
