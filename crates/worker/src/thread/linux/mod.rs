@@ -141,6 +141,8 @@ pub struct AdditionsV4 {
     holes_charge: holes::HolesCharge,
     /// It has asked for pages to be made present.
     has_populated: bool,
+    /// It has at some time checked its standard streams as Rust's runtime does.
+    is_rust: bool,
     system_time: system_time::SystemTime,
     pub storage: storage::Storage,
     mapped_inputs: mapped_inputs::MappedInputs,

@@ -44,6 +44,7 @@ impl Thread {
         self.system.additions.is_rust_starting |= count == 3
             && self.behaves_as(Behaviour::V3)
             && self.space.words(list).is_ok_and(|it| it == [0, 1, 2]);
+        self.system.v4.is_rust |= self.system.additions.is_rust_starting;
         self.heed_signals(ready)?;
         self.wait_unless_ready(ready, watched, timeout_ns, fx)
     }

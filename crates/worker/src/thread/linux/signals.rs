@@ -152,10 +152,11 @@ impl Thread {
     pub(super) fn sigaltstack(&mut self, new: u64, old: u64) -> Outcome {
         const AUTODISARM: i32 = 1 << 31;
         let stack = self.task().alternate_stack;
+        let may_be_rust = self.system.v4.is_rust || !self.behaves_as(Behaviour::V4);
         let before = match stack {
             // Zeros say that there is one. That keeps Rust from making its own, with a guard page that
             // would cost every thread of a static program two more of the worker's mappings.
-            None if self.executable.is_none() => [0; 3],
+            None if self.executable.is_none() && may_be_rust => [0; 3],
             _ => describe_alternate_stack(stack, &self.state.registers),
         };
         if new != 0 {
