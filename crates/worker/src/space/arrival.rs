@@ -3,7 +3,7 @@
 //! While any is missing, the thread's extents are in a mode where touching an absent page raises
 //! SIGBUS, and the node's `fill` makes a page appear all at once. Pages that are absent because they
 //! are zeros get the kernel's zero page, so only a missing one can fault. Regions that are not charged may
-//! be vast, so they and free addresses get it only where they are touched.
+//! be vast, so they, free addresses and those that are only kept get it only where they are touched.
 //!
 //! Invariant: a missing page is not read, written, discarded or unmapped. So the node can fill it at
 //! any moment.
@@ -27,12 +27,18 @@ pub struct Missing {
 
 impl Space {
     /// Called on extents that are still plain, and that hold nothing outside `present`.
-    pub(super) fn expect(&mut self, present: &PageSet, missing: &PageSet) -> io::Result<()> {
+    pub(super) fn expect(
+        &mut self,
+        present: &PageSet,
+        missing: &PageSet,
+        kept: &PageSet,
+    ) -> io::Result<()> {
         let (regions, stack) = (|| self.layout.regions.within(0..u64::MAX), self.stack());
         let readable = regions().filter(|part| part.1.has_pages()).map(|(range, _)| range);
         let all: PageSet = self.layout.ranges().collect();
         let mapped = regions().map(|(range, _)| range).chain([stack.clone()]).collect();
-        let (home, heap, free) = (self.layout.extents[0].range(), self.heap(), self.layout.free());
+        let (home, heap, free) =
+            (self.layout.extents[0].range(), self.heap(), self.layout.free().union(kept));
         let around_heap = PageSet::from_iter([home]).difference(&PageSet::from_iter([heap]));
         let files = all.difference(&mapped).difference(&free.union(&around_heap));
         let zeros = readable.chain([stack]).collect::<PageSet>().union(&files).difference(present);
@@ -70,11 +76,11 @@ impl Space {
     }
 
     /// The thread has touched an absent page that is not missing. Says whether it may try again, as it
-    /// may at a free or uncharged address, which would not have faulted had the thread been whole.
-    pub fn excuse_stray(&mut self, address: u64) -> bool {
+    /// may at a free, kept or uncharged address, which would not have faulted had the thread been whole.
+    pub fn excuse_stray(&mut self, address: u64, is_kept: bool) -> bool {
         let page = address..address.saturating_add(1);
         let is_uncharged = self.layout.access(page.clone()).is_some_and(|access| !access.charged);
-        let has_no_page = is_uncharged || self.layout.is_free(&page);
+        let has_no_page = is_uncharged || is_kept || self.layout.is_free(&page);
         self.missing.is_faulting && has_no_page && self.make_zeros(page).is_ok()
     }
 

@@ -148,13 +148,14 @@ impl Space {
     }
 
     /// Takes over pages that the node has put into `backing`, keeping only those in `present`.
-    /// Those of them that are `missing` are yet to come.
+    /// Those of them that are `missing` are yet to come. `kept` is all that [`Self::keep_free`] has given.
     pub fn land(
         files: &'static JobFiles,
         mut backing: Backing,
         mut layout: Layout,
         present: &PageSet,
         missing: &PageSet,
+        kept: &PageSet,
         spare_mappings: u64,
     ) -> io::Result<Self> {
         // To try and fail would leave the other threads unable to map anything meanwhile.
@@ -174,7 +175,7 @@ impl Space {
         backing.receive_huge_pages(present, &filled)?;
         let mut this = Self::assemble(files, layout, backing);
         if !missing.is_empty() {
-            this.expect(present, missing)?;
+            this.expect(present, missing, kept)?;
         }
         for (range, access) in Vec::from_iter(this.layout.regions.within(0..u64::MAX)) {
             if access.window.is_some() {

@@ -45,6 +45,11 @@ impl Thread {
         self.stalls.total += time;
     }
 
+    pub(super) fn excuse_stray(&mut self, address: u64) -> bool {
+        let is_kept = self.system.additions.kept_addresses().any(|it| it.contains(&address));
+        self.space.excuse_stray(address, is_kept)
+    }
+
     /// Stops a call unless these bytes have arrived. They need not be mapped.
     pub(super) fn require(&self, address: u64, len: u64) -> Outcome<()> {
         let range = address..address.saturating_add(len).min(EXTENT_SPACE.end);

@@ -77,7 +77,7 @@ impl Thread {
             libc::SIGSEGV if self.has_overflowed(address) => self.overflow(),
             libc::SIGSEGV => format!("segmentation fault at address {address:#x}"),
             libc::SIGBUS if self.require(address, 1).is_err() => return Next::AwaitPage(address),
-            libc::SIGBUS if self.space.excuse_stray(address) => return Next::Resume,
+            libc::SIGBUS if self.excuse_stray(address) => return Next::Resume,
             libc::SIGBUS => format!("bus error at address {address:#x}"),
             libc::SIGILL => "illegal instruction".into(),
             libc::SIGFPE => "arithmetic exception, such as a division by zero".into(),

@@ -291,7 +291,9 @@ impl Thread {
         if !layout.extents().iter().all(|extent| extents.contains(extent)) {
             return Err(io::Error::other("it uses addresses that are no longer its own"));
         }
-        let space = Space::land(&program.files, backing, layout, present, missing, spare_mappings)?;
+        let kept = trailer.additions.kept_addresses().collect();
+        let space =
+            Space::land(&program.files, backing, layout, present, missing, &kept, spare_mappings)?;
         let mut this = Self {
             counter,
             modes,

@@ -6,8 +6,16 @@
 
 use super::shared_mappings::GROWING_ROOM_BYTES;
 use crate::thread::{Outcome, Thread};
+use std::ops::Range;
 use tidewater_model::PAGE_BYTES;
 use tidewater_protocol::thread_io::Effects;
+
+impl super::Additions {
+    /// They are neither free nor charged, and hold nothing.
+    pub fn kept_addresses(&self) -> impl Iterator<Item = Range<u64>> {
+        self.rooms.values().cloned()
+    }
+}
 
 impl Thread {
     /// Makes the file's first block reach to `end`, unless that would take moving what is mapped.
