@@ -5,6 +5,7 @@
 //! it runs on, because glibc reads the features of known vendors only. Neither has RDRAND or RDSEED,
 //! whose answers no log could repeat, so libraries turn to `getrandom`.
 
+use super::xsave;
 use crate::probe::ARCH_SET_CPUID;
 use parking_lot::Mutex;
 use std::arch::x86_64::{__cpuid_count, CpuidResult};
@@ -17,7 +18,8 @@ pub fn answer(job: &Job, leaf: u32, subleaf: u32) -> [u32; 4] {
     match job.cpu {
         CpuNeed::Kind(_) if job.behaviour < Behaviour::V2 => real(leaf, subleaf),
         CpuNeed::Kind(_) => repeatable(leaf, subleaf, real(leaf, subleaf)),
-        CpuNeed::Level(level) => imaginary(level, leaf, subleaf),
+        CpuNeed::Level(level) if job.behaviour < Behaviour::V4 => imaginary(level, leaf, subleaf),
+        CpuNeed::Level(level) => true_to_level(level, leaf, subleaf),
     }
 }
 
@@ -113,6 +115,22 @@ const LEVEL_3_ECX: u32 = bits(&[12, 22, 26, 27, 28, 29]);
 const LEVEL_3_LEAF_7: u32 = bits(&[3, 5, 8, 9]);
 /// AVX-512 F, DQ, CD, BW, VL.
 const LEVEL_4_LEAF_7: u32 = bits(&[16, 17, 28, 30, 31]);
+/// Large enough for all that any real processor saves, in any vendor's layout.
+const XSAVE_BYTES: u32 = 0x4000;
+
+/// The imaginary processor, with a model that has no more than its features, and XSAVE areas of the usual size.
+fn true_to_level(level: u8, leaf: u32, subleaf: u32) -> [u32; 4] {
+    /// Prescott, Nehalem, Haswell and a Skylake server. gcc chooses a function's `arch=` version by the model alone.
+    const MODELS: [u32; 4] = [0xf41, 0x1_06a5, 0x3_06c3, 0x5_0654];
+    const XSAVEC: u32 = 1 << 1;
+    let [eax, ebx, ecx, edx] = imaginary(level, leaf, subleaf);
+    match (leaf, subleaf) {
+        (1, _) => [MODELS[usize::from(level.clamp(1, 4)) - 1], ebx, ecx, edx],
+        (0xd, 1) if level >= 3 => [XSAVEC, XSAVE_BYTES, 0, 0],
+        (0xd, 2..) if level >= 3 => xsave::describe(subleaf),
+        _ => [eax, ebx, ecx, edx],
+    }
+}
 
 fn imaginary(level: u8, leaf: u32, subleaf: u32) -> [u32; 4] {
     let from = |least: u8, value: u32| if level >= least { value } else { 0 };
@@ -128,8 +146,9 @@ fn imaginary(level: u8, leaf: u32, subleaf: u32) -> [u32; 4] {
         (4, 2) => cache(2, 3, 1 << 20),
         (4, 3) => cache(3, 3, 16 << 20),
         (7, 0) => [0, from(3, LEVEL_3_LEAF_7) | from(4, LEVEL_4_LEAF_7), 0, 0],
-        // Large enough for any vendor's layout.
-        (0xd, 0) => [from(3, 0x7) | from(4, 0xe0), from(3, 0x4000), from(3, 0x4000), 0],
+        (0xd, 0) => {
+            [xsave::components(level) as u32, from(3, XSAVE_BYTES), from(3, XSAVE_BYTES), 0]
+        }
         (0x8000_0000, _) => [0x8000_0001, 0, 0, 0],
         // LAHF and LZCNT; SYSCALL, NX and long mode.
         (0x8000_0001, _) => [0, 0, from(2, 1) | from(3, 1 << 5), bits(&[11, 20, 29])],

@@ -1,6 +1,6 @@
-//! Decodes just enough of the instructions that waiting loops are made of to say what they can change.
+//! Decodes just enough of the instructions that waiting loops are made of to say what they can change, and two of XSAVE's.
 //!
-//! Invariant: an instruction that is accepted depends on nothing but registers and memory. It changes
+//! Invariant: an instruction that has a footprint depends on nothing but registers and memory. It changes
 //! only registers, the word below the stack pointer, and the bytes at its one memory operand.
 
 use super::{Reg, Registers};
@@ -41,8 +41,32 @@ pub fn footprint(code: &[u8], registers: &Registers) -> Option<[(u64, u64); 2]> 
         return Some([stack, (0, 0)]);
     }
     let offset = code.len() - rest.len();
-    let address = address(&code[offset..], offset as u64, rex, registers)?;
+    let (address, _) = address(&code[offset..], offset as u64, rex, registers)?;
     Some([stack, (segment.wrapping_add(address), OPERAND_BYTES)])
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Xsave {
+    SaveCompactly,
+    Restore,
+}
+
+/// If `code` starts with `xsavec` or `xrstor`: which, the address of its area, and its own length.
+pub fn xsave(code: &[u8], registers: &Registers) -> Option<(Xsave, u64, u64)> {
+    let (segment, rest) =
+        code.strip_prefix(&[0x64]).map_or((0, code), |it| (registers.fs_base, it));
+    let (rex, rest) = match rest {
+        [rex @ 0x40..=0x4f, rest @ ..] => (*rex, rest),
+        _ => (0, rest),
+    };
+    let kind = match rest {
+        [0x0f, 0xc7, form @ ..0xc0, ..] if form >> 3 & 7 == 4 => Xsave::SaveCompactly,
+        [0x0f, 0xae, form @ ..0xc0, ..] if form >> 3 & 7 == 5 => Xsave::Restore,
+        _ => return None,
+    };
+    let offset = (code.len() - rest.len() + 2) as u64;
+    let (address, len) = address(&rest[2..], offset, rex, registers)?;
+    Some((kind, segment.wrapping_add(address), offset + len))
 }
 
 /// Whether a ModR/M byte follows the opcode, if that is accepted.
@@ -76,8 +100,8 @@ fn is_vector(opcode: u8) -> bool {
         || matches!(opcode, 0x6e | 0x6f | 0x7e | 0x7f | 0xd6 | 0xef)
 }
 
-/// `operand` starts with the ModR/M byte, which is `offset` bytes into the instruction.
-fn address(operand: &[u8], offset: u64, rex: u8, registers: &Registers) -> Option<u64> {
+/// `operand` starts with the ModR/M byte, which is `offset` bytes into the instruction. Also gives its length.
+fn address(operand: &[u8], offset: u64, rex: u8, registers: &Registers) -> Option<(u64, u64)> {
     let register = |number: u8| registers.general()[PLACES[usize::from(number)]];
     let (&form, mut rest) = operand.split_first()?;
     let (mode, mut base, mut scaled) = (form >> 6, form & 7, 0);
@@ -95,7 +119,13 @@ fn address(operand: &[u8], offset: u64, rex: u8, registers: &Registers) -> Optio
         1 => (register(base | (rex & 1) << 3), (*rest.first()? as i8).into()),
         _ => (register(base | (rex & 1) << 3), long()?),
     };
-    Some(from.wrapping_add(scaled).wrapping_add_signed(displacement.into()))
+    let displacement_bytes = match mode {
+        0 if base != 5 => 0,
+        1 => 1,
+        _ => 4,
+    };
+    let len = (operand.len() - rest.len() + displacement_bytes) as u64;
+    Some((from.wrapping_add(scaled).wrapping_add_signed(displacement.into()), len))
 }
 
 #[cfg(test)]
@@ -124,6 +154,21 @@ mod tests {
         for (text, code, address) in forms {
             assert_eq!(operand(code), Some(address), "{text}");
         }
+    }
+
+    #[test]
+    fn xsavec_and_xrstor_are_found_with_their_areas_and_lengths() {
+        let registers = Registers::at_entry(0x1000, 0x2000);
+        let forms: [(&[u8], _, u64); 4] = [
+            (&[0x0f, 0xc7, 0x64, 0x24, 0x40], Xsave::SaveCompactly, 0x2040),
+            (&[0x48, 0x0f, 0xc7, 0x25, 0x38, 0, 0, 0], Xsave::SaveCompactly, 0x1040),
+            (&[0x0f, 0xae, 0x2c, 0x24], Xsave::Restore, 0x2000),
+            (&[0x0f, 0xae, 0xac, 0x24, 0, 1, 0, 0], Xsave::Restore, 0x2100),
+        ];
+        for (code, kind, area) in forms {
+            assert_eq!(xsave(code, &registers), Some((kind, area, code.len() as u64)));
+        }
+        assert_eq!(xsave(&[0x0f, 0xae, 0xe8], &registers), None, "lfence");
     }
 
     #[test]

@@ -8,8 +8,9 @@ mod registers;
 mod switch;
 mod vcpu;
 pub mod vdso;
+pub mod xsave;
 
 pub use fast_calls::{CounterReaders, FastCalls};
-pub use registers::{FRAME_VECTOR_BYTES, Reg, Registers};
+pub use registers::{FRAME_VECTOR_BYTES, HEADER_END, Reg, Registers};
 pub use switch::{Fault, INTERRUPT_SIGNAL, Station, Trap, install_gate_and_handlers};
 pub use vcpu::Vcpu;

@@ -121,6 +121,32 @@ impl Registers {
     }
 }
 
+impl Registers {
+    /// Those that `xsave` would save.
+    fn components_to_save(&self) -> impl Iterator<Item = &'static (u8, Range<usize>)> {
+        let wanted = self[Reg::Rax];
+        FORMAT.components.iter().filter(move |(bit, _)| wanted >> bit & 1 == 1)
+    }
+
+    pub fn xsave_bytes(&self) -> usize {
+        self.components_to_save().map(|(_, place)| place.end).fold(HEADER_END, usize::max)
+    }
+
+    /// Does the work of `xsavec`, but in the standard form, which `xrstor` takes as well.
+    pub fn xsave(&self, area: &mut [u8]) {
+        let (own, mut saved) = (self.vectors.bytes(), 0u64);
+        for (bit, place) in self.components_to_save() {
+            if self.vectors.in_use() >> bit & 1 == 1 {
+                area[place.clone()].copy_from_slice(&own[place.clone()]);
+                saved |= 1 << bit;
+            }
+        }
+        area[MXCSR].copy_from_slice(&own[MXCSR]);
+        area[IN_USE].copy_from_slice(&saved.to_le_bytes());
+        area[super::xsave::WITH_ROOM].fill(0);
+    }
+}
+
 /// Each component of this processor's, with its place in [`Vectors`] and in a signal's frame.
 fn frame_places() -> impl Iterator<Item = (u8, Range<usize>, Range<usize>)> {
     FORMAT.components.iter().filter_map(|(bit, own)| {
@@ -167,7 +193,7 @@ pub(super) const MXCSR: Range<usize> = 24..28;
 pub(super) const IN_USE: Range<usize> = 512..520;
 /// Without this bit, the registers have been cleared and the thread expects nothing of them.
 pub(super) const SSE_IN_USE: u64 = 1 << 1;
-const HEADER_END: usize = 576;
+pub const HEADER_END: usize = 576;
 pub(super) const DEFAULT_X87_CONTROL: u16 = 0x037f;
 pub(super) const DEFAULT_MXCSR: u32 = 0x1f80;
 

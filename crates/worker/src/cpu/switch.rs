@@ -149,7 +149,13 @@ impl Station {
             vectors: Cell::new(ptr::null_mut()),
             default_mxcsr: DEFAULT_MXCSR,
             x87_control: Cell::new(0),
-            zeroing: FORMAT.zeroing,
+            zeroing: match (job.cpu, FORMAT.zeroing) {
+                // Only `xrstor` takes AVX-512's registers out of use, so that the thread's `xsavec` leaves them out.
+                (CpuNeed::Level(3), Zeroing::Avx512) if job.behaviour >= Behaviour::V4 => {
+                    Zeroing::Xrstor
+                }
+                (_, zeroing) => zeroing,
+            },
             marking: Marking::of(job),
             first_keeping_call: if job.behaviour >= Behaviour::V4 {
                 vdso::FIRST_CALL

@@ -9,7 +9,7 @@ use tidewater_model::units::Size;
 use tidewater_model::{EXTENT_SPACE, Exit, INLINE_SPACE, LATE_SPACE, PAGE_BYTES};
 use tidewater_protocol::thread_io::Effects;
 
-const SEGV_MAPERR: i32 = 1;
+pub(super) const SEGV_MAPERR: i32 = 1;
 const CPUID: [u8; 2] = [0x0f, 0xa2];
 /// Of the instructions that the worker answers, `rdtscp` is the longest.
 const LONGEST_ANSWERED_BYTES: u64 = 3;
@@ -53,6 +53,11 @@ impl Thread {
         }
         let what = match signal {
             libc::SIGSEGV if code == libc::SI_KERNEL && self.answer_cpuid() => return Next::Resume,
+            _ if (signal == libc::SIGILL || (signal, code) == (libc::SIGSEGV, libc::SI_KERNEL))
+                && let Some(next) = self.on_xsave_fault(fault) =>
+            {
+                return next;
+            }
             libc::SIGSEGV if code == libc::SI_KERNEL => {
                 "segmentation fault (a wild or misaligned pointer, or a privileged instruction)"
                     .into()

@@ -19,6 +19,7 @@ mod notices;
 mod start;
 mod template;
 mod wait_state;
+mod xsave;
 
 use crate::cpu::{Reg, Registers, Station, Trap};
 use crate::job_files::JobFiles;
