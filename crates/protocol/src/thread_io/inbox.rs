@@ -179,6 +179,13 @@ impl Inbox {
         }
     }
 
+    /// An inline child's mail, which is short.
+    pub fn push_inline(&mut self, key: Key, message: &[u8]) {
+        let arrival = self.next_serial();
+        self.streams.entry(key).or_default();
+        self.change(key, |stream| stream.queue(Bytes::copy_from_slice(message), 0, arrival));
+    }
+
     /// It is cut up like any other, so that a record or a move never has to copy all of it at once.
     pub fn push_own(&mut self, key: Key, message: &[u8]) {
         let arrival = self.next_serial();

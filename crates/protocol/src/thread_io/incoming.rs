@@ -95,7 +95,7 @@ impl Incoming {
 
     /// What its messages, which must be whole, would cost in one piece each. A replay repeats this answer.
     pub fn uncut_bytes(&self) -> u64 {
-        self.bytes - (self.unread.len() as u64 - self.messages as u64) * FRAGMENT_OVERHEAD_BYTES
+        self.bytes - (self.unread.len() as u64 - self.messages) * FRAGMENT_OVERHEAD_BYTES
     }
 
     pub fn set_arrivals(&mut self, arrival: u64) {

@@ -49,7 +49,7 @@ impl ThreadIo {
         self.step(fx, |io, fx| {
             match note {
                 Note::Mail { port, bytes } if let Some(peer) = io.parent => {
-                    io.inbox.push_own(Key { peer, port }, &bytes);
+                    io.inbox.push_inline(Key { peer, port }, &bytes);
                 }
                 Note::Finished { child, mail, cpu_time } if io.runs_inline(child) => {
                     let inlining = io.inlining();
@@ -258,7 +258,8 @@ impl ThreadIo {
         fx: &mut Effects,
     ) {
         self.inlining().foreseen.remove(&peer);
-        mail.iter().for_each(|&(port, ref bytes)| self.inbox.push_own(Key { peer, port }, bytes));
+        mail.iter()
+            .for_each(|&(port, ref bytes)| self.inbox.push_inline(Key { peer, port }, bytes));
         self.inbox.sender_retired(peer);
         self.note_news(fx);
         fx.wake |= self.sending || self.wait_is_over();
