@@ -4,7 +4,7 @@ from pathlib import Path
 
 from rig import Cluster, build, verdict
 
-program = build(Path(__file__).with_name("reader-beside-a-writer.c"))
+program = build(Path(__file__).with_name("reads-its-own-mail.c"))
 with Cluster(nodes=2, cpus=2) as cluster:
     answers = [cluster.call("run", *options, program) for options in ([], ["--cpus", 2])]
 verdict(all(it[:2] == (0, "done\n") for it in answers), f"on one core and on two, it gave {answers}")
