@@ -44,7 +44,12 @@ impl Thread {
         self.system.additions.is_rust_starting |= count == 3
             && self.behaves_as(Behaviour::V3)
             && self.space.words(list).is_ok_and(|it| it == [0, 1, 2]);
-        self.system.v4.is_rust |= self.system.additions.is_rust_starting;
+        // Without the answers, since an empty standard input has hung up.
+        self.system.v4.is_rust |= count == 3
+            && self
+                .space
+                .words(list)
+                .is_ok_and(|it| it.map(|entry| entry << 16 >> 16) == [0, 1, 2]);
         self.heed_signals(ready)?;
         self.wait_unless_ready(ready, watched, timeout_ns, fx)
     }
