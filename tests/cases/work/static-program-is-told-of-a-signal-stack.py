@@ -1,20 +1,12 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""`sigaltstack` must answer as on Linux. It tells a static program that it has a stack for signals, which it has not.
+"""`sigaltstack` tells a static program that it has no stack for signals, so one that asks first, as Go with cgo does, makes its own.
 
-A program that believes this makes none, so its handlers run elsewhere. A Go program with cgo that is linked `-static-pie` dies of
-that at its first preemption. `sigaltstack` in crates/worker/src/thread/linux/signals.rs gives that answer on purpose, to spare
-Rust's mappings. No fault. With CONTROL=1 the program makes its stack without asking."""
-import os
-import subprocess
+Only Rust's runtime is told otherwise, since its stack would cost each thread two mappings."""
 from pathlib import Path
 
-from rig import Cluster, build, cannot_tell, verdict
+from rig import Cluster, build, verdict
 
-PROGRAM = build(Path(__file__).with_name("asks-for-a-signal-stack.c"))
-ARGUMENTS = ["unasked"] if os.environ.get("CONTROL") else []
-if subprocess.run([PROGRAM, *ARGUMENTS], capture_output=True, check=False).stdout != b"on its stack\n":
-    cannot_tell("it fails natively too")
+program = build(Path(__file__).with_name("asks-for-a-signal-stack.c"))
 with Cluster(nodes=2) as cluster:
-    status, out, err = cluster.call("run", PROGRAM, "--", *ARGUMENTS)
-verdict((status, out) == (0, "on its stack\n"), f"status {status}, the output {out!r}, and {err[-200:]!r}")
+    answers = [cluster.call("run", program, *words) for words in ([], ["--", "as-rust"])]
+verdict([it[:2] for it in answers] == [(0, "on its stack\n"), (0, "elsewhere\n")], f"as C and as Rust, it gave {answers}")
