@@ -105,3 +105,19 @@ fn beside(path: &Path) -> PathBuf {
 fn open_any(root: &Dir, path: &Path) -> io::Result<cap_std::fs::File> {
     root.open_with(path, OpenOptions::new().read(true).custom_flags(super::NO_WAITING))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_sees_no_attribute_still_finds_the_mark() {
+        let dir = tempfile::tempdir().unwrap();
+        let root = Dir::open_ambient_dir(dir.path(), cap_std::ambient_authority()).unwrap();
+        let paths @ [jobs, users] = ["./jobs", "./users"].map(Path::new);
+        make_folder(&root, jobs, 0o755, false).unwrap();
+        root.create_dir(users).unwrap();
+        _ = rustix::fs::removexattr(dir.path().join(jobs), MARK);
+        assert_eq!(paths.map(|it| is_marked(&root, it).unwrap()), [true, false]);
+    }
+}
