@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A script runs 100,000 commands in a little memory. Its last ones are where its first were, and its worker gains no mappings."""
 import os
+from functools import partial
 from pathlib import Path
 
 from stock_rig import SCRATCH, Cluster, native, until, verdict
@@ -33,9 +34,10 @@ def places(count):
 
 with Cluster(nodes=2, cpus=1) as cluster:
     job = cluster.detach("--memory=16MiB", "--with=./where", "--with=sleep", "sh", "--", "-c", SCRIPT)
-    early = until(lambda: places(1), 120) and mappings()
-    seen = early and until(lambda: places(10), 500)
-    if not seen:
-        verdict(False, f"the script did not finish: {cluster.call('logs', job)}")
+    for count in range(1, 11):
+        if not (seen := until(partial(places, count), 120)):
+            verdict(False, f"the script stalled in round {count}: {cluster.call('logs', job)}")
+        if count == 1:
+            early = mappings()
     late = mappings()
 verdict(len(set(seen)) == 1 and late < early + 30, f"commands were at {set(seen)}, and {early} mappings became {late}")

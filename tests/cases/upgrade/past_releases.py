@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Builds each past release from the repository's own history, once, and keeps it under target/releases.
+"""Builds each past release from the repository's own history, once, and keeps it for all checkouts in ~/.cache/tidewater/releases.
 
 The cases that need one do so themselves if need be. Run this beforehand to keep the builds out of their time limits.
 """
@@ -11,12 +11,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[3]
+CACHE = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "tidewater/releases"
 
 
 class Release:
     def __init__(self, commit: str) -> None:
         self.commit = commit
-        self.folder = ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "releases" / commit
+        self.folder = CACHE / commit
         self.binary, self.source = self.folder / "tidewater", self.folder / "source"
         self.no_history = f"this checkout has no history, from which to build release {commit}"
 

@@ -2,12 +2,12 @@
 
 use super::{
     areas::Areas,
-    files,
+    files, own_disk,
     step::{Disk, Kind, Needs, Step},
 };
 use crate::{CAMPAIGN_CORES, builds::Build, outside_cargo, root, stdout, target_dir, tools};
 use anyhow::{Context, Result};
-use std::{env, fs, path, path::PathBuf, process::Command, time::Duration};
+use std::{env, fs, path, path::Path, path::PathBuf, process::Command, time::Duration};
 
 const CASE_LIMIT: Duration = Duration::from_secs(600);
 
@@ -107,19 +107,21 @@ fn audit(areas: &Areas) -> Result<Vec<Step>> {
     if !tools::is_installed("python3") {
         return Ok(vec![Step::new("audit", runner())]);
     }
-    let mut steps = Vec::new();
+    let (mut steps, can_mount_disks) = (Vec::new(), tools::can_mount_disks());
     for line in stdout(runner().arg("--list"))?.lines() {
         let (case, idle_cores) = line.split_once(' ').context("the audit's list is malformed")?;
         let mut step = Step::new(format!("audit/{case}"), runner());
-        let folder = target_dir().join(&step.name);
+        let mut folder = target_dir().join(&step.name);
         if areas.include(&step.name) && folder.exists() {
             fs::remove_dir_all(&folder)?;
         }
-        step.command.arg(tidewater()?).arg(folder).arg(case);
         if let cores @ 1.. = idle_cores.parse()? {
-            // Their loads only spin and move, and never wait for a disk.
-            step.needs = Needs { disk: Disk::Light, ..Needs::alone_on(cores) };
+            step.needs = Needs { disk: Disk::Own, ..Needs::alone_on(cores) };
+            if can_mount_disks {
+                folder = Path::new(own_disk::FOLDER).join(case);
+            }
         }
+        step.command.arg(tidewater()?).arg(folder).arg(case);
         steps.push(step);
     }
     Ok(steps)

@@ -9,8 +9,10 @@
 
 mod areas;
 mod cluster_tests;
+mod conditions;
 mod excerpt;
 mod lints;
+mod own_disk;
 mod process_tree;
 mod queue;
 mod runner;
@@ -25,6 +27,7 @@ use anyhow::{Result, ensure};
 use areas::Areas;
 use runner::Runner;
 use std::{fs, num::NonZero, path::PathBuf};
+use step::Disk;
 use summary::Summary;
 use table::Table;
 
@@ -101,6 +104,10 @@ pub fn main(options: Options) -> Result<()> {
     after_build.retain(|(build, _)| build.as_ref().is_none_or(|it| summary.has_passed(it)));
     tests.extend(after_build.into_iter().flat_map(|(_, tests)| tests));
     tests.iter_mut().for_each(|step| table.apply_to(step));
+    if !tools::can_mount_disks() {
+        let own = tests.iter_mut().filter(|step| step.needs.disk == Disk::Own);
+        own.for_each(|step| step.needs.disk = Disk::Quiet);
+    }
     names.extend(tests.iter().map(|step| step.name.clone()));
     let unknown = areas.without_steps(&names);
     if unknown.is_empty() {

@@ -107,10 +107,12 @@ impl Queue {
     }
 
     fn disk_allows(&self, needs: &Needs) -> bool {
-        let writers = || self.running_needs().filter(|it| it.disk >= Disk::Busy).count();
+        let writers = || {
+            self.running_needs().filter(|it| matches!(it.disk, Disk::Busy | Disk::Heavy)).count()
+        };
         self.is_due(needs)
             && match needs.disk {
-                Disk::Light | Disk::Quiet => true,
+                Disk::Light | Disk::Quiet | Disk::Own => true,
                 Disk::Busy => writers() < MOST_BUSY_WRITERS,
                 Disk::Heavy => {
                     writers() == 0 && self.waiting_needs().all(|it| it.disk != Disk::Busy)

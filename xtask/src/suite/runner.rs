@@ -1,9 +1,11 @@
 //! Runs steps as the queue allows, each on locked cores and with a log of its own.
 
 use super::{
+    conditions::{Conditions, Meter, SyncProbe},
+    own_disk,
     process_tree::{self, ProcessTree, Usage},
     queue::{Queue, StepId},
-    step::Step,
+    step::{Disk, Step},
     summary::{Summary, log_path},
     verdict::Outcome,
 };
@@ -37,11 +39,13 @@ pub struct Runner {
     gib: u64,
     most_at_once: usize,
     interrupted: Arc<AtomicBool>,
+    probe: SyncProbe,
 }
 
 struct Running {
     child: Child,
     tree: ProcessTree,
+    meter: Meter,
     began: Instant,
     stopped_at: Option<Instant>,
     _hold: Hold,
@@ -55,7 +59,13 @@ impl Runner {
         }
         // The rest is for the kernel and its cache.
         let gib = (Meminfo::current()?.mem_total >> 30) * 3 / 4;
-        Ok(Self { cores: Cores::of_this_process()?, gib, most_at_once, interrupted })
+        Ok(Self {
+            cores: Cores::of_this_process()?,
+            gib,
+            most_at_once,
+            interrupted,
+            probe: SyncProbe::start()?,
+        })
     }
 
     pub fn is_interrupted(&self) -> bool {
@@ -102,9 +112,13 @@ impl Runner {
                 ended.extend(end.map(|(outcome, usage)| (id, outcome, usage)));
             }
             for (id, outcome, usage) in ended {
-                running.remove(&id);
+                let disk = (steps[id].needs.disk != Disk::Own).then_some(&self.probe);
+                let conditions = match running.remove(&id) {
+                    Some(it) => it.meter.finish(usage.cpu_s, disk)?,
+                    None => Conditions::default(),
+                };
                 queue.finish(id);
-                summary.record(&steps[id], outcome, usage);
+                summary.record(&steps[id], outcome, usage, conditions);
             }
         }
         cores::move_to(&self.cores.allowed)
@@ -129,16 +143,20 @@ impl Runner {
 
 impl Running {
     fn start(step: &mut Step, hold: Hold) -> Result<Self> {
+        if step.needs.disk == Disk::Own {
+            step.command = own_disk::around(&step.command);
+        }
         let (path, command) = (log_path(&step.name), &mut step.command);
         fs::create_dir_all(path.with_file_name(""))?;
         let log = File::create(path)?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         in_new_session(command.env("PATH", tools::search_path()));
         hold.lend_to(command)?;
+        let meter = Meter::start(&hold.cores)?;
         let child = command.spawn();
         let child = child.with_context(|| format!("cannot run {:?}", command.get_program()))?;
         let tree = ProcessTree::new(child.id());
-        Ok(Self { child, tree, began: Instant::now(), stopped_at: None, _hold: hold })
+        Ok(Self { child, tree, meter, began: Instant::now(), stopped_at: None, _hold: hold })
     }
 
     /// Stops the step if it is overdue, and says how it went once it has ended.

@@ -55,6 +55,8 @@ pub enum Disk {
     Busy,
     /// It writes gigabytes. Such steps take turns.
     Heavy,
+    /// It judges a time, a rate or a share, and gets a disk of its own. Where none can be mounted, it is `Quiet`.
+    Own,
 }
 
 /// For a step that has never been measured. Most use a fifth of this.

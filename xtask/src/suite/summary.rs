@@ -1,6 +1,7 @@
 //! What a run prints: a line for each step as it ends, and then all that needs attention.
 
 use super::{
+    conditions::Conditions,
     process_tree::Usage,
     step::{Needs, Step},
     table,
@@ -48,7 +49,7 @@ pub fn measurements_path() -> PathBuf {
 fn in_short(failure: &str) -> String {
     let lines = Vec::from_iter(failure.lines());
     let (heading, rest) = lines.split_first().unwrap_or((&"", &[]));
-    let kept = [heading].into_iter().chain(&rest[rest.len().saturating_sub(4)..]);
+    let kept = [heading].into_iter().chain(&rest[rest.len().saturating_sub(5)..]);
     Vec::from_iter(kept.map(|line| String::from_iter(line.chars().take(200)))).join("\n    ")
 }
 
@@ -68,7 +69,7 @@ impl Summary {
         }
     }
 
-    pub fn record(&mut self, step: &Step, outcome: Outcome, usage: Usage) {
+    pub fn record(&mut self, step: &Step, outcome: Outcome, usage: Usage, conditions: Conditions) {
         let (name, word) = (&step.name, outcome.verdict.word());
         println!("{:>5} {word:7} {name} ({usage})", self.clock());
         self.verdicts.insert(name.clone(), outcome.verdict);
@@ -76,8 +77,10 @@ impl Summary {
         self.known.extend(outcome.known.iter().map(|what| format!("{name}: {what}")));
         if outcome.verdict.fails_the_run() {
             let (log, words) = (log_path(name), outcome.last_words.join("\n"));
-            self.failures
-                .push(format!("── {word} {name} ({usage}); see {}\n{words}", log.display()));
+            self.failures.push(format!(
+                "── {word} {name} ({usage}); see {}\n{words}\n{conditions}",
+                log.display()
+            ));
         } else if outcome.verdict != Verdict::Skipped && step.is_timed() {
             self.measured.insert(name.clone(), table::needs_seen(step.needs, &usage));
         }

@@ -7,7 +7,7 @@ use super::{
 use crate::root;
 use anyhow::{Context, Result};
 use serde::Serialize;
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{collections::BTreeMap, fs, path::Path, time::Duration};
 use toml::ser::ValueSerializer;
 
 const PATH: &str = "tests/steps.toml";
@@ -16,6 +16,8 @@ const HEADER: &str = "# What each step of `cargo xtask test` needs. docs/TESTING
 const WRITERS: [(Disk, f64, f64); 2] = [(Disk::Heavy, 4.0, 0.1), (Disk::Busy, 0.5, 0.015)];
 /// A step declares this many times what it was seen to use.
 const SLACK: f64 = 1.25;
+/// No step is taken to hang until it has run for this many times its saved time.
+const SLOW_MACHINE: u32 = 4;
 
 pub struct Table(pub BTreeMap<String, Needs>);
 
@@ -30,6 +32,7 @@ impl Table {
             let exclusive = line.exclusive || step.needs.exclusive;
             let cores = if exclusive == line.exclusive { line.cores } else { step.needs.cores };
             step.needs = Needs { cores, exclusive, disk: line.disk.max(step.needs.disk), ..*line };
+            step.limit = step.limit.max(SLOW_MACHINE * Duration::from_secs(line.seconds));
         }
     }
 
