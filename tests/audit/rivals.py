@@ -83,6 +83,6 @@ for name in sys.argv[4:] or CASES:
         for thread in threads:
             thread.join()
         sampler.kill()
-    if share.check(client.folder, 2, samples):
+    if share.check(client.folder, 2, 2, samples):
         failures.append(name)
 sys.exit("\n".join(failures) or None)

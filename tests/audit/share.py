@@ -3,15 +3,18 @@
 share.py sample > FILE                        on each machine, for as long as the load runs
 share.py load BINARY CONFIG PROBE FOLDER few|many|steady
 share.py here BINARY FOLDER PORT few|many CPUS  all three steps, on four local nodes of so many CPUs each
-share.py check FOLDER CPUS FILE...
+share.py check FOLDER NODES CPUS FILE...       of so many nodes, with so many CPUs in all
 share.py split FOLDER FILE...                 through faults: each tenant's part of what all of them got
 """
-import collections, json, os, subprocess, sys, time
+import collections, functools, json, os, subprocess, sys, time
 from pathlib import Path
 
 from audit import build, wait_until_up
 from cluster import Cluster
 from record import Client
+
+sys.path.append(str(Path(__file__).resolve().parent.parent / "cases"))
+from fair_share import Window, counters, part_left
 
 # Weight, spinning threads, and the seconds at which they come and go.
 LOADS = {"few": [(1, 200, 0, 130), (1, 2, 0, 130), (3, 3, 0, 130), (2, 1, 0, 130), (6, 40, 30, 95)],
@@ -19,18 +22,11 @@ LOADS = {"few": [(1, 200, 0, 130), (1, 2, 0, 130), (3, 3, 0, 130), (2, 1, 0, 130
          "steady": [(weight, 24, 0, 420) for weight in (1, 2, 3)]}
 
 
-def core_times():
-    """How long our cores have wanted to run, and how much of that the host of a virtual machine has withheld."""
-    rows = dict(line.split(None, 1) for line in Path("/proc/stat").read_text().splitlines())
-    cores = [list(map(int, rows[f"cpu{core}"].split())) for core in os.sched_getaffinity(0)]
-    return {name: sum(core[at] for core in cores for at in columns) / os.sysconf("SC_CLK_TCK")
-            for name, columns in {"wanted": (0, 1, 2, 5, 6, 7), "stolen": (7,)}.items()}
-
-
 def sample():
-    at_first = core_times()
+    """What the process that started this has also started counts as the cluster's, and all else as other programs."""
+    at_first = counters(os.getppid())
     while True:
-        for name, seconds in core_times().items():
+        for name, seconds in counters(os.getppid()).items():
             print(time.time(), "cores", name, seconds - at_first[name], flush=True)
         for process in Path("/proc").glob("[0-9]*"):
             try:
@@ -38,8 +34,8 @@ def sample():
             except OSError:
                 continue
             if words[1:2] == ["worker"]:
-                ticks = sum(map(int, stat.rsplit(")", 1)[1].split()[11:13]))
-                print(time.time(), process.name, words[2], ticks / os.sysconf("SC_CLK_TCK"), flush=True)
+                fields = stat.rsplit(")", 1)[1].split()
+                print(time.time(), f"{fields[1]}/{process.name}", words[2], sum(map(int, fields[11:13])) / os.sysconf("SC_CLK_TCK"), flush=True)
         time.sleep(0.25)
 
 
@@ -67,13 +63,14 @@ def max_min(cpus, claims):
 
 
 def read(folder, files):
-    """The jobs that came, when each went, and the CPU seconds of each in every second."""
+    """The jobs that came, when each went, and the CPU seconds of each in every second. Each node's are under its file and its process id."""
     events = [json.loads(line) for line in open(Path(folder) / "history.jsonl")]
     claims, gone = [e for e in events if "came" in e], {e["gone"]: e["end"] for e in events if "gone" in e}
     used, before = collections.defaultdict(collections.Counter), {}
     for file in files:
         for at, pid, job, seconds in (row for row in map(str.split, open(file)) if len(row) == 4):
-            used[job][int(float(at))] += float(seconds) - before.get((file, pid, job), 0)
+            for name in [job, (file, pid.split("/")[0])] if job in gone else [job]:
+                used[name][int(float(at))] += float(seconds) - before.get((file, pid, job), 0)
             before[file, pid, job] = float(seconds)
     return claims, gone, used
 
@@ -94,24 +91,30 @@ def split(folder, *files):
     return worst > 0.1
 
 
-def check(folder, cpus, *files):
+def check(folder, nodes, cpus, *files):
     claims, gone, used = read(folder, files)
-    due = {t: max_min(float(cpus), [c for c in claims if c["end"] <= t + 0.5 < gone[c["came"]]])
-           for t in range(int(claims[0]["end"]), int(max(gone.values())) + 1)}
-    worst, is_broken = 0, False
+    seconds = range(int(claims[0]["end"]), int(max(gone.values())) + 1)
+    due = {t: max_min(float(cpus), [c for c in claims if c["end"] <= t + 0.5 < gone[c["came"]]]) for t in seconds}
+    threads, offer = {c["came"]: c["threads"] for c in claims}, float(cpus) / int(nodes)
+
+    @functools.cache
+    def window(s):
+        mean = {name: sum(it[t] for t in range(s, s + 60)) / 60 for name, it in used.items()}
+        dues = {job: it for job in threads if (it := sum(due[t].get(job, 0) for t in range(s, s + 60)) / 60)}
+        workers = [it for name, it in mean.items() if isinstance(name, tuple)]
+        each = [(offer, it) for it in workers + [0] * (int(nodes) - len(workers))]
+        return Window({job: mean.get(job, 0) for job in dues}, dues, threads, each, len(os.sched_getaffinity(0)) * len(files), part_left(mean))
+
+    is_broken = False
     for claim in claims:
-        job, errors = claim["came"], []
-        for s in range(int(claim["end"]) + 1, int(gone[job]) - 60):
-            got, wanted, stolen = (sum(used[name][t] for t in range(s, s + 60)) for name in (job, "wanted", "stolen"))
-            part = got / sum(due[t][job] for t in range(s, s + 60))
-            is_broken |= not 0.9 * (1 - stolen / wanted) <= part <= 1.1
-            errors.append(part - 1)
-        print(f"weight {claim['weight']}, {claim['threads']} threads: {min(errors):+.1%} to {max(errors):+.1%}")
-        worst = max(worst, *map(abs, errors))
-    withheld = f"the host withheld {sum(used['stolen'].values()) / sum(used['wanted'].values()):.1%}"
-    print(f"worst error {worst:.1%}; {withheld}")
-    if worst > 0.1 and not is_broken:
-        print(f"skipped: a share that is {worst:.1%} short needs cores to itself to be judged, and {withheld}")
+        job = claim["came"]
+        windows = [window(s) for s in range(int(claim["end"]) + 1, int(gone[job]) - 60)]
+        errors = [it.got[job] / it.owed()[job] - 1 for it in windows]
+        is_fair = all(it.is_fair(job) for it in windows)
+        print(f"weight {claim['weight']}, {claim['threads']} threads: {min(errors):+.1%} to {max(errors):+.1%}{'' if is_fair else ', which is unfair'}")
+        max(zip(errors, windows), key=lambda it: abs(it[0]))[1].report_excuse(job)
+        is_broken |= not is_fair
+    print(f"the host and other programs took {1 - part_left({name: sum(it.values()) for name, it in used.items()}):.1%} of each core")
     return is_broken
 
 
@@ -123,7 +126,7 @@ def here(binary, folder, port, kind, cpus):
         sampler = subprocess.Popen([sys.executable, __file__, "sample"], stdout=samples)
         load(binary, cluster.config, probe, folder, kind)
         sampler.kill()
-    return check(folder, 4 * float(cpus), samples.name)
+    return check(folder, 4, 4 * float(cpus), samples.name)
 
 
 if __name__ == "__main__":

@@ -7,7 +7,6 @@ of them on the first node. It is due 1.5 CPUs, and needs no move for that: no ot
 Instead the first node keeps over 1 CPU idle for the tenant that is not there, and not for the documented 10 s but for good.
 The tenant with small threads gets under 1 CPU. In the control the other tenant has five threads."""
 # Runs alone.
-from host_steal import is_short
 from share_rig import *
 
 with Shared([2, 1], {"idle": 1, "large": 1, "small": 1}, memory=["1GiB", "4GiB"]) as cluster:
@@ -16,5 +15,7 @@ with Shared([2, 1], {"idle": 1, "large": 1, "small": 1}, memory=["1GiB", "4GiB"]
     cluster.submit("large", 5 if CONTROL else 3, "spin", 200)
     cluster.submit("small", 6, "spin", 1)
     time.sleep(12)
-    got = cluster.measure()
-    verdict(not is_short(got["small"], 1.5, cluster.stolen), f"small got {got['small']:.2f} of 1.50 CPUs, and {3 - sum(got.values()):.2f} stood idle")
+    window = cluster.window({"small": 1.5})
+    # It may have more, since the large tenant cannot use its share.
+    window.got["small"] = min(window.got["small"], window.owed()["small"])
+    verdict(*window.judge())

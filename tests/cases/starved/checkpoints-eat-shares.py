@@ -6,6 +6,7 @@ One tenant here keeps rewriting its memory, and is checkpointed often. The nodes
 The other's workers must have its whole share.
 A miss is steady, so a part of a minute shows it. It needs four idle cores."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
+from host_steal import Steal, is_fair
 from kernel_shares import *
 
 SECONDS = 15
