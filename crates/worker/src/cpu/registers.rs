@@ -121,6 +121,32 @@ impl Registers {
     }
 }
 
+impl Registers {
+    /// Those that `xsave` would save.
+    fn components_to_save(&self) -> impl Iterator<Item = &'static (u8, Range<usize>)> {
+        let wanted = self[Reg::Rax];
+        FORMAT.components.iter().filter(move |(bit, _)| wanted >> bit & 1 == 1)
+    }
+
+    pub fn xsave_bytes(&self) -> usize {
+        self.components_to_save().map(|(_, place)| place.end).fold(HEADER_END, usize::max)
+    }
+
+    /// Does the work of `xsavec`, but in the standard form, which `xrstor` takes as well.
+    pub fn xsave(&self, area: &mut [u8]) {
+        let (own, mut saved) = (self.vectors.bytes(), 0u64);
+        for (bit, place) in self.components_to_save() {
+            if self.vectors.in_use() >> bit & 1 == 1 {
+                area[place.clone()].copy_from_slice(&own[place.clone()]);
+                saved |= 1 << bit;
+            }
+        }
+        area[MXCSR].copy_from_slice(&own[MXCSR]);
+        area[IN_USE].copy_from_slice(&saved.to_le_bytes());
+        area[super::xsave::WITH_ROOM].fill(0);
+    }
+}
+
 /// Each component of this processor's, with its place in [`Vectors`] and in a signal's frame.
 fn frame_places() -> impl Iterator<Item = (u8, Range<usize>, Range<usize>)> {
     FORMAT.components.iter().filter_map(|(bit, own)| {
@@ -162,12 +188,12 @@ impl IndexMut<Reg> for Registers {
 /// x87, SSE, AVX, the three of AVX-512, and APX. AMX needs a permission that threads cannot get.
 const THREAD_COMPONENTS: u64 = 0b1110_0111 | 1 << 19;
 const X87: Range<usize> = 0..160;
-pub(super) const SSE: Range<usize> = 160..416;
+const SSE: Range<usize> = 160..416;
 pub(super) const MXCSR: Range<usize> = 24..28;
 pub(super) const IN_USE: Range<usize> = 512..520;
 /// Without this bit, the registers have been cleared and the thread expects nothing of them.
 pub(super) const SSE_IN_USE: u64 = 1 << 1;
-const HEADER_END: usize = 576;
+pub const HEADER_END: usize = 576;
 pub(super) const DEFAULT_X87_CONTROL: u16 = 0x037f;
 pub(super) const DEFAULT_MXCSR: u32 = 0x1f80;
 
@@ -238,7 +264,7 @@ impl Vectors {
         self.bytes_mut()[IN_USE].copy_from_slice(&components.to_le_bytes());
     }
 
-    /// After a copy from a signal frame: forgets the components that are not a thread's.
+    /// After `xsave`, or a copy from a signal frame: forgets the components that are not a thread's.
     pub fn keep_thread_components(&mut self) {
         if self.in_use() & SSE_IN_USE == 0 {
             self.bytes_mut()[SSE].fill(0);
@@ -248,8 +274,7 @@ impl Vectors {
 
     /// After a call at the gate, which stored just the control words and the x87 status word. Only
     /// they and the exception flags outlive a function call, so all else goes back to zero.
-    /// A call of the vDSO also stored the SSE registers, which it may keep.
-    pub fn keep_control_words(&mut self, keeps_sse: bool) {
+    pub fn keep_control_words(&mut self) {
         const X87_EXCEPTION_FLAGS: u8 = 0x3f;
         let bytes = self.bytes_mut();
         bytes[2] &= X87_EXCEPTION_FLAGS;
@@ -258,7 +283,7 @@ impl Vectors {
             bytes[3..MXCSR.start].fill(0);
             bytes[MXCSR.end..X87.end].fill(0);
         }
-        self.set_in_use(u64::from(!x87_is_default) | if keeps_sse { SSE_IN_USE } else { 0 });
+        self.set_in_use((!x87_is_default).into());
     }
 }
 
