@@ -115,7 +115,13 @@ impl State {
             let submission = &self.jobs.get(&job)?.submission;
             let tenant = submission.job.tenant;
             let quota_bytes = self.tenants.get(&tenant)?.max_memory_bytes?;
-            let refused = nodes.values().map(|stall| stall.refused_bytes).filter(|&it| it > 0);
+            // What must be free for each refused room to grow.
+            let refused = nodes.iter().filter(|(_, stall)| stall.refused_bytes > 0);
+            let refused = refused.filter_map(|(&node, stall)| {
+                let session = self.members.get(node)?.seat()?.session;
+                let debts = self.ledger.debts_before_room(tenant, job, session);
+                Some(stall.refused_bytes.saturating_add(debts.bytes))
+            });
             let held_bytes = (self.ledger.held(tenant)
                 - self.ledger.usage(Some(tenant))[Class::InTransit])
                 .bytes;

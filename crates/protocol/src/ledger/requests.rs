@@ -7,7 +7,7 @@
 use super::recall::Round;
 use super::table::Scope;
 use super::{ANYTHING, Account, Ledger, grantable_bytes};
-use crate::reservation::{Awaited, Class};
+use crate::reservation::{Awaited, Class, Reservation};
 use crate::wire::control::{Grant, Want};
 use std::time::Duration;
 use tidewater_model::units::Size;
@@ -171,24 +171,22 @@ impl Ledger {
         self.left(want.tenant) - self.debts_before(asker, want)
     }
 
-    /// Mail that has moved without quota is paid for before another node's room grows. Otherwise that room
-    /// could take the quota which the mail has left behind, and its mail could move on in turn.
     fn debts_before(&self, asker: Asker, want: &Want) -> Amount {
-        let debts = self.table.usage(Some(want.tenant))[Class::MailDebt];
-        let is_debtor = |session| {
-            self.table
-                .rows(session)
-                .iter()
-                .any(|it| it.class == Class::MailDebt && it.job == Some(want.job))
-        };
         match asker {
-            Asker::Node(session, _)
-                if !want.is_essential && debts.bytes > 0 && !is_debtor(session) =>
-            {
-                debts
+            Asker::Node(session, _) if !want.is_essential => {
+                self.debts_before_room(want.tenant, want.job, session)
             }
             _ => Amount::ZERO,
         }
+    }
+
+    /// Mail that has moved without quota is paid for before another node's room grows. Otherwise that room
+    /// could take the quota which the mail has left behind, and its mail could move on in turn.
+    pub fn debts_before_room(&self, tenant: TenantId, job: JobId, session: SessionId) -> Amount {
+        let debts = self.table.usage(Some(tenant))[Class::MailDebt];
+        let mut rows = self.table.rows(session).iter();
+        let is_own = |it: &Reservation| it.class == Class::MailDebt && it.job == Some(job);
+        if debts.bytes == 0 || rows.any(is_own) { Amount::ZERO } else { debts }
     }
 
     /// Why the request must wait whatever the table says.
