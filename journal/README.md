@@ -161,6 +161,7 @@ The history between 0.3.0 (`16955706`) and 0.4.0 was squashed. So an entry's has
 | [Faults](faults.md) | Real processes are attacked, and judged from outside. What that found. |
 | [Faults at scale](faults-at-scale.md) | A few witnesses are moved into each fault's way; and the storm of moves was not the faults'. |
 | [The test suite](test-suite.md) | All tests share one queue, and those that judge shares lock their cores. |
+| [A gate that judges the code](gate-on-a-busy-machine.md) | Shares are judged against what the cores had left, and timed steps get disks of their own. |
 | [The audits](audit.md) | What independent auditors found, by testing the promises from outside. |
 | [An independent check of 0.4.0](last-check-of-0.4.0.md) | P1 to P3 held under power cuts, and the losses that were found lay in chains of jobs and in links. |
 | [Past results](past-results.md) | Every run of the spike, the shares and the peers up to `7a560f1`, and what the fixes for correctness cost. |

@@ -17,8 +17,12 @@ program = build(HERE / "ordinary.c")
 with Cluster(nodes=8, heads=3, cpus=0.25, memory="512MiB") as cluster:
     config = tenant(cluster, "small", "--max-storage", "2MiB")
     moment = int(time.time()) + 8
+    # None may print until all are admitted, however long that takes.
+    gate = cluster.detach(program, "--", "at", moment - 4, "print", 0, config=config)
+    cluster.call("suspend", gate)
     for _ in range(40):
-        cluster.detach(program, "--", "at", moment, "print", 900, config=config)
+        cluster.detach("--after", gate, program, "--", "at", moment, "print", 900, config=config)
+    cluster.call("resume", gate)
     if not until(lambda: all(it["ended_at"] for it in cluster.listing("jobs")), 90):
         cannot_tell("the jobs did not end")
     stored = next(it["storage_bytes"] for it in cluster.listing("tenant", "list") if it["name"] == "small")

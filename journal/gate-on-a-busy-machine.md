@@ -1,0 +1,47 @@
+# A gate that judges the code, and not the machine
+
+**The problem.** Four whole runs in a row refused sound work, each for other steps. 0.3.0 itself failed 11 steps on a machine whose host took 28% of the CPU. There were three causes: the product's races, other steps' writes, and CPU that was taken. A failure did not say which.
+
+## What a failure says
+
+Each now ends with the steal on its cores, the part of them that other programs used, and the slowest of five syncs a second on the shared disk.
+
+## Disks
+
+| option | verdict |
+|---|---|
+| Every step on ext4 in memory | Fault tests would lose their disks, and a trial of it failed five steps. |
+| tmpfs | It answers differently about mappings and holes. |
+| **Ext4 in memory for the steps that judge a time, a rate or a share** | Chosen. Beside three writers, `slow-plan-stops-the-leader` took 146 checkpoints on it, and 36 on the shared disk. Those steps can now run beside the writers. |
+
+It is named by `TMPDIR`. Mounting it on `/tmp` would hide the cores' locks, and a checkout that lies there.
+
+## Shares
+
+The judges took the CPUs that nodes offer as given. They let steal explain any miss, with no ceiling, and could not tell if other programs crowded the cores.
+
+With 30% of six cores taken in bursts by another program, the old judge failed `honest_mover` and `share-few`. Judging against what the cores had left was not enough: those had 4.2 CPUs left for 2 and 4 that were offered, so the whole was still due, and [the product does not deliver it](bugs/taken-time-is-not-made-up.md).
+
+| step, with 31 to 34% taken | worst tenant |
+|---|---|
+| `audit/honest_mover` | -36% |
+| `audit/share-few` | -25% |
+| `shares/coupled-job-never-returns-to-a-node` | -29% |
+| `shares/array-of-tasks-that-wait-is-starved` | -12% |
+
+So that bug is excused, by the part that was taken and up to 40%. By itself that would pass a cluster with one idle node of four, so the excuse holds only while each node's workers use half of what it had left. `shares/judge-catches-misses-on-a-busy-host.py` checks these bounds.
+
+The excuse grows from nothing with the part that was taken. A threshold of 5% was considered, but this machine's host takes 2 to 12%, and verdicts would have jumped there.
+
+Nodes that offer all their cores are due just what those had left, so their cases keep `host_steal.py`.
+
+## Deadlines and setting up
+
+- `stock/many-commands` had 500 s for nine rounds, and needs 344 on a quiet machine. Each round now has the 120 s that the first had. Its verdict is about addresses and mappings, and has not changed.
+- `security/output-passes-storage` had 8 s to submit 40 jobs, after which the first ones printed and the rest were refused. They now wait behind a suspended job.
+- A listing that timed out was an empty one, and 147 places index one at once. Such a place now waits for the answer. Raising an error instead was dropped, since many cases poll through outages on purpose. So a case that only counts rows can still take a late listing for an empty one.
+- A case that is expected to fail may say that its trigger `missed`. A crash of the case still fails the run.
+
+## Past releases
+
+They were 23% of the builds' CPU. They are now kept under the user's cache folder, by commit.
