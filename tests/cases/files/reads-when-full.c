@@ -1,4 +1,4 @@
-// Writes up to so many MiB to a file, reads it back, and prints both counts.
+// Writes up to so many MiB to a file, reads it back, and prints both counts. With a second argument it then exits with 1.
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -15,4 +15,5 @@ int main(int count, char **args) {
     while (fread(block, sizeof block, 1, file)) seen++;
     if (ferror(file)) perror("read");
     printf("%ld %ld\n", written, seen);
+    return count > 2;
 }

@@ -17,6 +17,15 @@ impl State {
         }
     }
 
+    /// Its dead chunks stop counting at once, though they are freed only when its files have been listed.
+    pub(super) fn note_ended_writer(&mut self, key: ThreadKey) {
+        let Some(JobRef { job, task }) = self.reference(key.job) else { return };
+        let writer = Writer { job, task, key };
+        if self.volumes.may_have_garbage(writer) {
+            self.storage.note_end(self.now, self.tenant_of(job), writer);
+        }
+    }
+
     pub(super) fn undelivered_bytes(&self, tenant: TenantId) -> u64 {
         let is_theirs =
             |job| self.jobs.get(job).is_some_and(|it| it.submission.job.tenant == tenant);
@@ -42,7 +51,9 @@ impl State {
             !is_idle && !stuck.contains(&writer)
         };
         let may_have_garbage = |writer| self.volumes.may_have_garbage(writer);
-        let due = self.storage.continue_sweeps(self.now, may_have_garbage, can_checkpoint);
+        let has_ended = |it: Writer| self.directory.entry(it.key).is_none_or(|it| it.exited);
+        let due =
+            self.storage.continue_sweeps(self.now, may_have_garbage, has_ended, can_checkpoint);
         let address = |(key, number)| {
             Some((self.contact_of(self.directory.entry(key)?.living_on()?)?, key, number))
         };

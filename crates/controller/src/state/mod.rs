@@ -290,7 +290,10 @@ impl State {
             }
             match entry.as_ref().filter(|entry| !entry.exited).map(|entry| entry.living_on()) {
                 Some(node) => self.planner.tell(move |planner| planner.locate(key, node)),
-                None => self.planner.tell(move |planner| planner.end(key)),
+                None => {
+                    self.planner.tell(move |planner| planner.end(key));
+                    self.note_ended_writer(key);
+                }
             }
             match entry {
                 Some(entry) => self.writes.put(Key::Thread(key), &entry),

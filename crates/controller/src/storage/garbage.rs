@@ -1,7 +1,8 @@
 //! The chunks of deleted files, which stay on the disks until their thread's next checkpoint, or its end.
 //!
 //! A *sweep* asks all of a tenant's threads that have chunks for a checkpoint. A thread that is delivering its
-//! files needs none, since only the chunks that it names count.
+//! files needs none, since only the chunks that it names count. Nor does one that has ended, but only so much garbage
+//! is excused, so a sweep waits until that one's is freed.
 
 use super::Storage;
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,6 +36,15 @@ impl Storage {
     pub fn note_delivery(&mut self, writer: Writer, chunks: Vec<Range<u64>>) {
         let runs = chunks.into_iter().filter(|run| !run.is_empty()).map(|run| (run, ()));
         self.garbage.named.entry(writer).or_default().extend(runs);
+    }
+
+    /// The thread has ended, so all that it has not named is garbage, which no sweep so far may have allowed for.
+    pub fn note_end(&mut self, now: Duration, tenant: TenantId, writer: Writer) {
+        self.note_delivery(writer, Vec::new());
+        self.outdate_sweep(now, tenant);
+        if let Some(sweep) = self.garbage.sweeps.get_mut(&tenant) {
+            sweep.awaited.insert(writer);
+        }
     }
 
     /// The thread has written more, so it is not delivering after all.
@@ -89,6 +99,7 @@ impl Storage {
         &mut self,
         now: Duration,
         may_have_garbage: impl Fn(Writer) -> bool,
+        has_ended: impl Fn(Writer) -> bool,
         can_checkpoint: impl Fn(Writer) -> bool,
     ) -> Vec<(ThreadKey, u64)> {
         let (Garbage { named, sweeps }, mut due) = (&mut self.garbage, Vec::new());
@@ -96,7 +107,8 @@ impl Storage {
         sweeps.retain(|_, sweep| now < sweep.ends_at + FRESH_FOR);
         for sweep in sweeps.values_mut().filter(|it| now < it.ends_at) {
             sweep.awaited.retain(|&writer| {
-                may_have_garbage(writer) && !named.contains_key(&writer) && can_checkpoint(writer)
+                may_have_garbage(writer)
+                    && (has_ended(writer) || !named.contains_key(&writer) && can_checkpoint(writer))
             });
             if sweep.awaited.is_empty() {
                 sweep.ends_at = now;

@@ -138,7 +138,8 @@ fn a_refusal_waits_for_each_writer_that_is_not_delivering_and_then_stands_for_a_
     let awaits = |it: &mut Storage, s| {
         it.awaits_sweep(s * SECOND, TENANT, [writer(0), writer(1)].into_iter(), || 7)
     };
-    let to_ask = |it: &mut Storage, s| it.continue_sweeps(s * SECOND, |_| true, |_| true);
+    let to_ask =
+        |it: &mut Storage, s| it.continue_sweeps(s * SECOND, |_| true, |_| false, |_| true);
     assert!(awaits(&mut storage, 0));
     storage.note_delivery(writer(1), Vec::new());
     storage.note_swept(TENANT, writer(0), 6);
@@ -149,4 +150,26 @@ fn a_refusal_waits_for_each_writer_that_is_not_delivering_and_then_stands_for_a_
     assert!(!awaits(&mut storage, 2));
     storage.outdate_sweep(2 * SECOND, TENANT);
     assert!(awaits(&mut storage, 2));
+}
+
+#[test]
+fn no_refusal_stands_while_an_ended_threads_garbage_is_yet_to_be_freed() {
+    for ends_during_sweep in [false, true] {
+        let mut storage = Storage::default();
+        let awaits =
+            |it: &mut Storage| it.awaits_sweep(SECOND, TENANT, [writer(0)].into_iter(), || 7);
+        assert!(awaits(&mut storage));
+        storage.note_swept(TENANT, writer(0), 7);
+        if !ends_during_sweep {
+            storage.continue_sweeps(SECOND, |_| true, |_| false, |_| true);
+            assert!(!awaits(&mut storage));
+        }
+        storage.note_end(SECOND, TENANT, writer(0));
+        assert_eq!(storage.deliveries().count(), 1);
+        for is_freed in [false, true] {
+            assert!(awaits(&mut storage));
+            storage.continue_sweeps(SECOND, |_| !is_freed, |_| true, |_| false);
+        }
+        assert!(!awaits(&mut storage));
+    }
 }
