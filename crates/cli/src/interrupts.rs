@@ -6,7 +6,7 @@ use signal_hook::iterator::Signals;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, Mutex};
 use std::{io, process, thread, time::Duration};
-use tidewater_client::{Client, Error};
+use tidewater_client::{Client, Error, RequestId};
 use tidewater_model::{JobId, api::STATUS_CANCELLED};
 
 /// For how long further signals are part of the first request. `timeout` signals its child, and then its group.
@@ -34,6 +34,7 @@ pub struct Canceller {
 struct State {
     is_asked: bool,
     uncancelled: Option<JobId>,
+    request: RequestId,
 }
 
 impl Canceller {
@@ -80,7 +81,7 @@ impl Canceller {
         let mut state = self.state.lock().expect("no holder panics");
         change(&mut state);
         if let Some(job) = state.uncancelled.filter(|_| state.is_asked) {
-            self.client.begin_cancel(job, false)?;
+            self.client.begin_cancel_as(&state.request, job, false)?;
             state.uncancelled = None;
         }
         Ok(state.is_asked)

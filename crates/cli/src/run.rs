@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 use tempfile::TempDir;
-use tidewater_client::{CONFIG_VARIABLE, Client, Error, Launch, Snapshot, Workspace};
+use tidewater_client::{CONFIG_VARIABLE, Client, Error, Launch, RequestId, Snapshot, Workspace};
 use tidewater_client::{late::Serving, sharing::Policy};
 use tidewater_model::{
     Recovery,
@@ -274,7 +274,7 @@ fn note_needs(launch: &Launch, serving: &Serving, policy: &Policy) {
     }
 }
 
-/// A request that went unanswered may have been admitted, so it is repeated under the same key once
+/// A request that went unanswered may have been admitted, so it is repeated, as the same request, once
 /// a controller answers. Giving up sooner would have a script start the job twice.
 fn submit(
     client: &Client,
@@ -282,11 +282,13 @@ fn submit(
     snapshot: &Snapshot,
     prepared: Submit,
 ) -> Result<JobInfo> {
-    let mut submitted = client.start_prepared(launch, snapshot, prepared.clone());
+    let request = RequestId::default();
+    let start = || client.start_prepared(&request, launch, snapshot, prepared.clone());
+    let mut submitted = start();
     if let Err(Error::Unreachable { .. }) = submitted {
         show::note("waiting to learn whether the job was admitted");
         let answered = client.with_patience(follow::PATIENCE).cluster();
-        submitted = answered.and_then(|_| client.start_prepared(launch, snapshot, prepared));
+        submitted = answered.and_then(|_| start());
     }
     match submitted {
         Err(error @ Error::Unreachable { .. }) => {

@@ -8,7 +8,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use std::{
     fmt::Display,
     sync::Arc,
-    sync::atomic::{AtomicUsize, Ordering},
+    sync::atomic::{AtomicU32, AtomicUsize, Ordering},
     thread,
     time::{Duration, Instant},
 };
@@ -48,8 +48,29 @@ pub(crate) struct Controller {
     url: String,
     authorization: String,
     agent: Agent,
-    /// A random number for the request, and how often it has been tried.
-    attempt: (u64, u32),
+    /// What is being attempted.
+    request: RequestId,
+}
+
+/// Names one request through all its attempts, so that the leader refuses an earlier one that arrives after a later.
+///
+/// Whoever repeats a call that has failed must pass the same one, or a clone. Calls that run at once must not share one.
+#[derive(Clone)]
+pub struct RequestId {
+    pub(crate) number: u64,
+    attempts: Arc<AtomicU32>,
+}
+
+impl Default for RequestId {
+    fn default() -> Self {
+        Self { number: rand::random(), attempts: Arc::default() }
+    }
+}
+
+impl RequestId {
+    fn next_attempt(&self) -> String {
+        format!("{}.{}", self.number, self.attempts.fetch_add(1, Ordering::Relaxed))
+    }
 }
 
 /// Why one attempt failed.
@@ -105,21 +126,28 @@ impl Client {
         &self.controllers[self.leader.load(Ordering::Relaxed)].url
     }
 
+    /// Each call is a new request.
     pub(crate) fn retry<T>(
         &self,
+        attempt: impl FnMut(&Controller) -> Result<T, Failure>,
+    ) -> Result<T, Error> {
+        self.retry_as(&RequestId::default(), attempt)
+    }
+
+    fn retry_as<T>(
+        &self,
+        request: &RequestId,
         mut attempt: impl FnMut(&Controller) -> Result<T, Failure>,
     ) -> Result<T, Error> {
         let began = Instant::now();
         let (mut failing_since, mut timed_out) = (None, false);
         let mut backoff = FIRST_BACKOFF;
-        let (request, mut tries) = (rand::random(), 0);
         loop {
             let first = self.leader.load(Ordering::Relaxed);
             let mut attempts = Vec::new();
             for index in (0..self.controllers.len()).map(|n| (first + n) % self.controllers.len()) {
                 let controller =
-                    &Controller { attempt: (request, tries), ..self.controllers[index].clone() };
-                tries += 1;
+                    &Controller { request: request.clone(), ..self.controllers[index].clone() };
                 let outcome = attempt(controller);
                 timed_out |= matches!(outcome, Err(Failure::Timeout(_)));
                 let outcome = match outcome {
@@ -142,7 +170,8 @@ impl Client {
         }
     }
 
-    /// Repeats a request that can outlast any timeout, for as long as the leader answers others.
+    /// Repeats a request that can outlast any timeout, for as long as the leader answers others. Unless a late
+    /// attempt can do no harm, as with an upload, it must keep one [`RequestId`].
     pub(crate) fn however_long<T>(
         &self,
         mut request: impl FnMut() -> Result<T, Error>,
@@ -157,7 +186,18 @@ impl Client {
 
     /// Sends no body, and returns the reply's.
     pub(crate) fn bytes(&self, method: Method, path: &str) -> Result<Vec<u8>, Error> {
-        self.retry(|controller| read(controller.send(method.clone(), path, &[], SILENCE)?))
+        self.send_as(&RequestId::default(), method, path, &[])
+    }
+
+    /// Returns the reply's body.
+    pub(crate) fn send_as(
+        &self,
+        request: &RequestId,
+        method: Method,
+        path: &str,
+        json: &[u8],
+    ) -> Result<Vec<u8>, Error> {
+        self.retry_as(request, |to| read(to.send(method.clone(), path, json, SILENCE)?))
     }
 
     pub(crate) fn get<R: DeserializeOwned>(&self, path: &str) -> Result<R, Error> {
@@ -170,9 +210,7 @@ impl Client {
         path: &str,
         body: &impl Serialize,
     ) -> Result<R, Error> {
-        let body = serde_json::to_vec(body).expect("the API's types always serialise");
-        let send = |to: &Controller| read(to.send(method.clone(), path, &body, SILENCE)?);
-        parse(&self.retry(send)?)
+        parse(&self.send_as(&RequestId::default(), method, path, &to_json(body))?)
     }
 }
 
@@ -197,7 +235,7 @@ impl Controller {
         let connector = Dialler { timeout: CONNECT_TIMEOUT }.chain(RustlsConnector::default());
         Ok(Self {
             url: url.into(),
-            attempt: (0, 0),
+            request: RequestId::default(),
             authorization: format!("Bearer {}", config.token.trim()),
             agent: Agent::with_parts(settings.build(), connector, ConnectTo(uri)),
         })
@@ -210,9 +248,9 @@ impl Controller {
         json: &[u8],
         silence: Duration,
     ) -> Result<Response<Body>, Failure> {
-        let (mut request, (id, tries)) = (Request::builder().method(&method), self.attempt);
+        let mut request = Request::builder().method(&method);
         if !method.is_safe() {
-            request = request.header(ATTEMPT_HEADER, format!("{id}.{tries}"));
+            request = request.header(ATTEMPT_HEADER, self.request.next_attempt());
         }
         match json {
             [] => self.run(request, path, (), silence),
@@ -256,6 +294,10 @@ impl Controller {
 
 pub(crate) fn read(response: Response<Body>) -> Result<Vec<u8>, Failure> {
     Ok(response.into_body().into_with_config().read_to_vec()?)
+}
+
+pub(crate) fn to_json(body: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(body).expect("the API's types always serialise")
 }
 
 pub(crate) fn parse<R: DeserializeOwned>(body: &[u8]) -> Result<R, Error> {

@@ -2,7 +2,7 @@
 
 use crate::pack::{Pack, ordinary_file_bytes};
 use crate::prefetch::Files;
-use crate::{Client, Error, FetchRecord, Mappings, Snapshot, Workspace, originals};
+use crate::{Client, Error, FetchRecord, Mappings, RequestId, Snapshot, Workspace, originals};
 use rayon::prelude::*;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -172,22 +172,24 @@ impl Client {
     /// Uploads what the job needs, and submits it.
     pub fn start(&self, launch: &Launch) -> Result<JobInfo, Error> {
         let snapshot = Snapshot::take(launch)?;
-        self.start_prepared(launch, &snapshot, self.prepare_from(launch, &snapshot, &mut |_| ())?)
+        let prepared = self.prepare_from(launch, &snapshot, &mut |_| ())?;
+        self.start_prepared(&RequestId::default(), launch, &snapshot, prepared)
     }
 
     /// Submits what [`Client::prepare_from`] made of `launch` and `snapshot`, uploading again if that is needed.
     pub fn start_prepared(
         &self,
+        request: &RequestId,
         launch: &Launch,
         snapshot: &Snapshot,
         prepared: Submit,
     ) -> Result<JobInfo, Error> {
-        match self.submit(&prepared) {
+        match self.submit_as(request, &prepared) {
             // A controller may have failed with the only copy of an upload.
-            Err(error) if error.is_not_found() => self.submit(&Submit {
-                key: prepared.key,
-                ..self.prepare_from(launch, snapshot, &mut |_| ())?
-            }),
+            Err(error) if error.is_not_found() => self.submit_as(
+                request,
+                &Submit { key: prepared.key, ..self.prepare_from(launch, snapshot, &mut |_| ())? },
+            ),
             outcome => outcome,
         }
     }

@@ -38,7 +38,7 @@ mod upload;
 pub use config::{CONFIG_VARIABLE, Config};
 pub use error::Error;
 pub use fetch_record::{FetchRecord, state_folder};
-pub use http::Client;
+pub use http::{Client, RequestId};
 pub use launch::{Launch, Upload, fresh_key};
 pub use lines::Lines;
 pub use mappings::Mappings;

@@ -3,8 +3,8 @@
 //! A `job` is its id, or any prefix of it that is unique.
 
 use crate::{
-    Client, Error, Lines,
-    http::{Controller, SILENCE, escape, parse, read},
+    Client, Error, Lines, RequestId,
+    http::{SILENCE, escape, parse, read, to_json},
 };
 use std::{
     fmt::Display,
@@ -31,7 +31,12 @@ pub struct Output {
 impl Client {
     /// Submits a job whose files are uploaded. See [`Client::start`] for the whole procedure.
     pub fn submit(&self, submit: &Submit) -> Result<JobInfo, Error> {
-        self.however_long(|| self.json(Method::POST, "jobs", submit))
+        self.submit_as(&RequestId::default(), submit)
+    }
+
+    pub(crate) fn submit_as(&self, request: &RequestId, submit: &Submit) -> Result<JobInfo, Error> {
+        let body = to_json(submit);
+        parse(&self.however_long(|| self.send_as(request, Method::POST, "jobs", &body))?)
     }
 
     pub fn jobs(&self) -> Result<Vec<JobInfo>, Error> {
@@ -86,11 +91,9 @@ impl Client {
     }
 
     pub fn supply(&self, job: impl Display, supply: &Supply) -> Result<(), Error> {
-        let (route, body) =
-            (format!("jobs/{}/wants", escape(job)), serde_json::json!(supply).to_string());
-        let send =
-            |to: &Controller| read(to.send(Method::POST, &route, body.as_bytes(), SILENCE)?);
-        self.however_long(|| self.retry(send)).map(drop)
+        let (route, body) = (format!("jobs/{}/wants", escape(job)), to_json(supply));
+        let request = RequestId::default();
+        self.however_long(|| self.send_as(&request, Method::POST, &route, &body)).map(drop)
     }
 
     /// Returns once the job has ended, which is when its threads have delivered their files.
@@ -101,8 +104,18 @@ impl Client {
 
     /// Does not wait for the job's files. With `force` it ends at once, without them.
     pub fn begin_cancel(&self, job: impl Display, force: bool) -> Result<JobInfo, Error> {
-        let (job, key) = (escape(job), rand::random::<u64>());
-        parse(&self.bytes(Method::POST, &format!("jobs/{job}/cancel?force={force}&key={key}"))?)
+        self.begin_cancel_as(&RequestId::default(), job, force)
+    }
+
+    /// The same. However often one `request` is made, it is not a second cancel.
+    pub fn begin_cancel_as(
+        &self,
+        request: &RequestId,
+        job: impl Display,
+        force: bool,
+    ) -> Result<JobInfo, Error> {
+        let path = format!("jobs/{}/cancel?force={force}&key={}", escape(job), request.number);
+        parse(&self.send_as(request, Method::POST, &path, &[])?)
     }
 
     /// Begins to put a job on disk. Its state is `Suspended` once all of it is there.
@@ -237,13 +250,13 @@ impl Client {
         threads: Option<Vec<u64>>,
     ) -> Result<Moved, Error> {
         let path = format!("jobs/{}/move", escape(job));
-        let order = Move { to: to.into(), threads };
+        let (request, order) = (RequestId::default(), to_json(&Move { to: to.into(), threads }));
         loop {
-            match self.json(Method::POST, &path, &order) {
+            match self.send_as(&request, Method::POST, &path, &order) {
                 // A move over a slow link can outlast any timeout.
                 Err(Error::Unreachable { waited, .. })
                     if waited >= SILENCE && self.cluster().is_ok() => {}
-                outcome => return outcome,
+                outcome => return parse(&outcome?),
             }
         }
     }
