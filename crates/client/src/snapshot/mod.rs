@@ -96,7 +96,7 @@ impl Snapshot {
                 ahead.listed.extend(down.take_while(answers).filter(is_real).map(PathBuf::from));
             }
             let taken = view.insert(take_view(launch, &ahead, &lister, folder));
-            remote.iter().for_each(|it| it.make_room(taken));
+            remote::make_room(&remote, taken);
         }
         let origin = here.as_ref().map(|here| {
             let inputs =

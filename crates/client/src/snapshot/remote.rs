@@ -3,6 +3,7 @@
 //! Each is in the working folder under its base name, and a link at its key leads there. If several have one base name, they are at their keys.
 
 use crate::Error;
+use std::cmp::Reverse;
 use tidewater_model::image::{Attributes, OUTSIDE};
 use tidewater_model::objects::Url;
 use tidewater_model::workspace::{Entry, View, child};
@@ -43,6 +44,15 @@ pub fn name_all(urls: &[Url]) -> Result<Vec<Names>, Error> {
     Ok(all)
 }
 
+/// Takes whatever the user has at the inputs' paths out of the view, and makes their links.
+///
+/// A link that is made inside another would turn that into a folder which lacks its objects, so the outer ones come last.
+pub fn make_room(all: &[Names], view: &mut View) {
+    let mut all = Vec::from_iter(all);
+    all.sort_by_key(|it| it.link.as_ref().map(|link| Reverse(link.len())));
+    all.into_iter().for_each(|it| it.make_room(view));
+}
+
 impl Names {
     /// The input's absolute path, and then its link's.
     pub fn paths(&self, folder: &str) -> impl Iterator<Item = String> {
@@ -50,8 +60,7 @@ impl Names {
         names.map(move |it| if it.starts_with('/') { it.clone() } else { child(folder, it) })
     }
 
-    /// Takes whatever the user has at those paths out of the view, and makes the link.
-    pub fn make_room(&self, view: &mut View) {
+    fn make_room(&self, view: &mut View) {
         let paths = Vec::from_iter(self.paths(&view.working_folder));
         view.remove(&paths[0]);
         let holds = |outer: &str, inner: &str| tidewater_model::workspace::is_within(inner, outer);

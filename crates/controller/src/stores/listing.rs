@@ -1,6 +1,7 @@
 //! Finds the size and version of each of a job's remote inputs.
 
 use super::client::{CarriesOn, StoreClient, odd_reply};
+use super::input_paths::InputPaths;
 use super::mounts::{Survey, remote_depth};
 use crate::leader::Leader;
 use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
@@ -84,14 +85,17 @@ pub async fn list(
         Vec::from_iter(client.stores.inputs.iter().map(|input| list_one(client, input, &request)));
     let (mut listings, mut by_name) =
         (stream::iter(listings).buffered(URLS_AT_ONCE), BTreeMap::new());
-    let mut list_bytes = 0;
-    while let Some(found) = listings.try_next().await? {
+    let (mut list_bytes, mut paths) = (0, InputPaths::default());
+    for input in &client.stores.inputs {
+        let found = listings.try_next().await?.expect("each input has a listing");
+        paths.add(input, &found)?;
         list_bytes += found.iter().map(RemoteInput::record_bytes).sum::<u64>();
         by_name.extend(found.into_iter().map(|input| (input.name.clone(), input)));
         if by_name.len() > MOST_REMOTE_INPUTS || list_bytes > LONGEST_LIST_BYTES {
             return Err(too_many());
         }
     }
+    paths.check()?;
     let mut inputs = Vec::from_iter(by_name.into_values());
     inputs.sort_by_key(|input| input.object.bytes);
     let latest = unchanged_since.unwrap_or(i64::MAX);

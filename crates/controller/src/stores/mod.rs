@@ -4,6 +4,7 @@ pub mod array_names;
 mod claims;
 mod client;
 mod earlier_results;
+mod input_paths;
 mod lanes;
 pub mod listing;
 mod mounts;
