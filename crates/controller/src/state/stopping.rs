@@ -4,13 +4,13 @@
 //! for, and says what those are.
 
 use super::{Node, State};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewater_model::{JobId, JobRef, NodeId};
 use tidewater_protocol::directory::Outcome;
 use tidewater_protocol::ending::{Action, Ending, Event, Phase};
 
-/// A job may stop waiting for its threads' last output when none has come for this long.
+/// When no output has come for this long, a job stops waiting for that of lost threads, or if it is hurried of any.
 const OUTPUT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The nodes that could make room for a lost thread take turns, since one may be unable to.
 const TURN_TO_MAKE_WAY: Duration = Duration::from_secs(5);
@@ -22,6 +22,8 @@ const LONGEST_TICK: Duration = Duration::from_millis(250);
 pub(super) struct Stops {
     /// For how long the leader has been awake since each last stored anything.
     quiet_for: BTreeMap<JobId, Duration>,
+    /// Those that have been cancelled twice under this leader.
+    hurried: BTreeSet<JobId>,
     /// The node on which a job's threads are to make way for a lost one.
     making_way: BTreeMap<JobId, NodeId>,
     ticked_at: Duration,
@@ -34,6 +36,11 @@ impl Stops {
 
     pub fn remove(&mut self, job: JobId) {
         self.quiet_for.remove(&job);
+        self.hurried.remove(&job);
+    }
+
+    fn hurry(&mut self, job: JobId) {
+        self.hurried.extend(self.quiet_for.contains_key(&job).then_some(job));
     }
 
     pub fn must_make_way(&self, job: JobId, node: NodeId) -> bool {
@@ -96,6 +103,9 @@ impl State {
         if self.jobs[&job].history.is_queued {
             return self.stop_queued(job, event);
         }
+        if *event == Event::Hurry {
+            self.stopping.hurry(job);
+        }
         self.directory.step_ending(job, event);
         self.absorb_directory();
         if let Some(Action::RecordEnd(outcome)) = self.ending(job).step(event) {
@@ -127,6 +137,13 @@ impl State {
                  {aside}; `tidewater cancel`{twice} takes the files as they are, and with `--force` \
                  gives them up",
                 tally.replayable
+            )),
+            Phase::Delivering if tally.with_files == 0 => Some(format!(
+                "it is ending, and {} threads have yet to deliver their output{aside}; \
+                 `tidewater cancel`{twice} gives that up once none has come for {} s, and with \
+                 `--force` at once",
+                tally.awaited,
+                OUTPUT_TIMEOUT.as_secs()
             )),
             Phase::Delivering => Some(format!(
                 "it is ending, and {} threads have yet to deliver their output and files{aside}; \
@@ -171,7 +188,7 @@ impl State {
         self.stopping.making_way =
             jobs.filter_map(|&job| Some((job, self.node_to_make_way(job)?))).collect();
         for job in self.stopping.tick(self.now) {
-            self.directory.give_up_on_output(job);
+            self.directory.give_up_on_output(job, self.stopping.hurried.contains(&job));
             self.absorb_directory();
         }
     }

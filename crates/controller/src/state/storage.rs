@@ -65,10 +65,6 @@ impl State {
 
     /// Returns whether all was well until now.
     pub fn set_output_trouble(&mut self, job: JobId, trouble: Option<String>) -> bool {
-        // Threads whose output is turned away are not silent.
-        if trouble.is_some() && self.jobs.contains_key(&job) {
-            self.runners(job.into()).into_iter().for_each(|it| self.stopping.note_output(it));
-        }
         let Some(job) = self.jobs.get_mut(&job) else { return false };
         std::mem::replace(&mut job.output_trouble, trouble).is_none()
     }

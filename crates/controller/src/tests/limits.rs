@@ -21,6 +21,6 @@ fn long_descriptions_stop_at_the_tenants_part_of_the_catalog_and_go_when_their_j
     assert_eq!(submit(0).unwrap().id, admitted[0].id);
     rig.client.start(&launch).unwrap();
 
-    admitted[..2].iter().for_each(|job| _ = mallory.cancel(job.id).unwrap());
+    admitted[..2].iter().for_each(|job| rig.cancel(job.id));
     submit(600).unwrap();
 }

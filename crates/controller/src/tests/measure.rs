@@ -46,11 +46,11 @@ fn a_thousand_nodes_and_two_hundred_thousand_threads() {
     timed("restart", || rig.restart());
     timed("a node leaves", || rig.call(Request::Leave(rig.seen(), seats[0])));
     show_spread("list the nodes", 20, |_| drop(rig.client.nodes().unwrap()));
-    timed("cancel one job", || rig.client.cancel(jobs[0]).unwrap());
+    timed("cancel one job", || rig.cancel(jobs[0]));
 }
 
 /// The nodes are not real, but report the threads of `spike-target` and where their checkpoints lie.
-/// Each short job is cancelled once it has a node. That takes 10 s, since no node answers.
+/// Each short job is cancelled once it has a node. That takes `--force`, since no node answers.
 #[test]
 #[ignore = "a measurement"]
 fn short_jobs_among_two_hundred_thousand_threads() {
@@ -81,7 +81,7 @@ fn short_jobs_among_two_hundred_thousand_threads() {
         while rig.client.threads(id).ok()?[0].node.is_none() {
             thread::sleep(Duration::from_millis(200));
         }
-        rig.client.cancel(id).ok().map(|_| start.elapsed())
+        rig.client.begin_cancel(id, true).ok().map(|_| start.elapsed())
     };
     let mut took = thread::scope(|scope| {
         scope.spawn(|| {

@@ -59,6 +59,15 @@ fn a_stale_copy_cannot_write_and_an_ended_jobs_output_is_final() {
 }
 
 #[test]
+fn a_silent_node_with_a_lease_is_waited_for_until_a_second_cancel() {
+    let (rig, _, job) = Rig::with_job(1);
+    rig.client.begin_cancel(job, false).unwrap();
+    let waiting = rig.client.wait_for(job, Duration::from_secs(12)).unwrap().waiting;
+    assert!(waiting.unwrap().contains("1 threads have yet to deliver their output"));
+    assert_eq!(rig.client.cancel(job).unwrap().cut_short_threads, 1);
+}
+
+#[test]
 fn a_file_comes_back_whole_from_among_other_output() {
     let (rig, _, job) = Rig::with_job(1);
     let (key, file) = (rank(job, 0), Stream::File("out/image".into()));

@@ -34,7 +34,7 @@ fn lead(saved: &mut Contents, time: Duration, tick: Duration) -> usize {
 
 fn catalog_with_an_ended_job() -> (JobId, Contents) {
     let (mut rig, _, job) = Rig::with_job(1);
-    rig.client.cancel(job).unwrap();
+    rig.cancel(job);
     rig.controller = None;
     let catalog = eventually(|| Catalog::embedded(rig.args.dir.join("catalog")).ok());
     let load = async { catalog.campaign("test").await.unwrap().load().await.unwrap() };

@@ -92,7 +92,7 @@ fn a_job_whose_node_has_left_says_why_it_waits_and_goes_to_the_next() {
     let synced = eventually(|| Some(rig.sync(next, Vec::new())).filter(|s| !s.entries.is_empty()));
     assert!(synced.entries.iter().all(|(_, entry)| entry.as_ref().unwrap().epoch > BORN));
     assert_eq!(rig.heartbeat(next, vec![job]).unwrap().ended, []);
-    rig.client.cancel(job).unwrap();
+    rig.cancel(job);
     assert_eq!(rig.heartbeat(next, vec![job]).unwrap().ended, [job]);
 }
 

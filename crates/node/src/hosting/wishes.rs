@@ -52,6 +52,8 @@ pub struct Wishes {
     pub shown_log_end: u64,
     sent_log_end: u64,
     pub ending: ending::Agent,
+    /// For how long only its worker has kept it from stopping.
+    pub stop_awaited_for: std::time::Duration,
     pub broken: Option<String>,
     /// Why its job cannot go on, though this copy is sound.
     pub stuck: Option<String>,

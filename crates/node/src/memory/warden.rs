@@ -41,7 +41,7 @@ const STRAY_BYTES: u64 = 1 << 20;
 /// Below this, a rough count of what the node keeps for a worker will do.
 const ROUGH_BACKLOG_BYTES: u64 = 16 << 20;
 
-/// How long a worker has to start, freeze or drop a thread. It gets longer if it has many or large ones.
+/// How long a worker has to start, freeze, stop or drop a thread. It gets longer if it has many or large ones.
 const DEADLINE: Duration = Duration::from_secs(30);
 const DEADLINE_PER_THREAD: Duration = Duration::from_millis(100);
 const SLOWEST_BYTES_PER_S: u64 = 1 << 20;
@@ -325,6 +325,13 @@ impl Session {
             }
         }
         let have_pages_come = std::mem::take(&mut worker.scales.have_pages_come);
+        // A stop may take any time while output, files or pages are on their way.
+        let residents = hosted.threads.iter().map(|&thread| ThreadKey { job, thread });
+        let may_be_delivering = have_pages_come
+            || residents.filter_map(|key| self.threads.get(&key)).any(|it| {
+                it.copy.wishes.output.bytes() > 0
+                    || it.entry.as_ref().is_some_and(|entry| entry.holds_files())
+            });
         for &thread in &hosted.threads {
             let resident = self.threads.get_mut(&ThreadKey { job, thread })?;
             let copy = &mut resident.copy;
@@ -341,6 +348,15 @@ impl Session {
                 && (!copy.started || copy.arrival.as_ref().is_some_and(|it| it.is_in_transit()));
             if awaited && is_late(&mut copy.awaited_for, copy.charge_bytes) {
                 return Some(format!("did not start thread {thread} in time"));
+            }
+            let owes_stop = copy.started
+                && copy.wishes.ending.awaits_bare_stop()
+                && resident.custody.is_settled()
+                && resident.entry.as_ref().is_some_and(|entry| entry.is_awaited());
+            if !owes_stop || may_be_delivering {
+                copy.wishes.stop_awaited_for = Duration::ZERO;
+            } else if is_late(&mut copy.wishes.stop_awaited_for, 0) {
+                return Some(format!("did not stop thread {thread} in time"));
             }
         }
         None

@@ -83,10 +83,10 @@ impl Directory {
     }
 
     /// See [`Event::Silence`].
-    pub fn give_up_on_output(&mut self, job: JobId) {
-        let is_coming = |it: &Entry| it.is_awaited() && it.owner.is_some() && !it.restoring;
-        let is_output_coming = self.entries(job).any(|(_, entry)| is_coming(entry));
-        self.step_ending(job, &Event::Silence { is_output_coming });
+    pub fn give_up_on_output(&mut self, job: JobId, is_hurried: bool) {
+        let is_living = |it: &Entry| it.owner.is_some() && !it.restoring || it.on_disk().is_some();
+        let is_output_coming = self.entries(job).any(|(_, it)| it.is_awaited() && is_living(it));
+        self.step_ending(job, &Event::Silence { is_output_coming, is_hurried });
     }
 
     /// The lost threads that the job's end waits for and that have found no room, with what each needs.

@@ -164,11 +164,23 @@ fn a_success_gives_up_only_on_the_output_of_a_child_that_is_lost() {
     let holders = vec![Holder { node: B.node, disk: 1, boot: 1 }];
     directory.apply(B, child, BORN, &Op::Hold { version: 0, holders });
     directory.apply(A, KEY, BORN, &exit(0));
-    directory.give_up_on_output(JOB);
+    directory.give_up_on_output(JOB, false);
     directory.end_session(B);
     assert_eq!(directory.take_changes().ended, []);
-    directory.give_up_on_output(JOB);
+    directory.give_up_on_output(JOB, false);
     assert_eq!(directory.take_changes().ended, [(JOB, Outcome::Succeeded)]);
+}
+
+#[test]
+fn whatever_the_outcome_only_a_person_gives_up_a_living_threads_output() {
+    for outcome in [Outcome::Cancelled, Outcome::Broken("it cannot go on".into())] {
+        let mut directory = directory(1);
+        directory.stop_job(JOB, outcome.clone());
+        directory.give_up_on_output(JOB, false);
+        assert_eq!(directory.take_changes().ended, []);
+        directory.give_up_on_output(JOB, true);
+        assert_eq!(directory.take_changes().ended, [(JOB, outcome)]);
+    }
 }
 
 #[test]

@@ -56,6 +56,11 @@ impl Agent {
         self.stopped.is_some()
     }
 
+    /// Whether the thread has been told to stop with nothing but its output to deliver, and has yet to say that it has.
+    pub fn awaits_bare_stop(&self) -> bool {
+        self.told == Some(Stop::Now { deliver: false }) && !self.has_stopped()
+    }
+
     /// The thread may have ignored what it was told.
     pub fn tell_again(&mut self) {
         self.told = None;

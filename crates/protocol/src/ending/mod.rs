@@ -11,8 +11,8 @@
 //! `Delivering` is the point of no return, and waits until checkpoints have the files: see [`files`].
 //!
 //! Invariants:
-//! - No timer and no count gives up a file. A wait for one ends when a person says so, or when what it waits
-//!   for cannot come.
+//! - No timer and no count gives up a file, or what a living thread has printed. A wait for either ends when a
+//!   person says so, or when what it waits for cannot come.
 //! - The phase is not stored. It follows from the job's record and its entries, so a new leader finds the same.
 //!
 //! [`Ending::step`] decides for the job, and the directory and the controller carry that out. A node's part
@@ -73,8 +73,9 @@ pub enum Event {
     Hurry,
     /// A person gives up the job's files, or there is nowhere to store them.
     Discard(Outcome),
-    /// The job has stored no output for a long time. The flag says whether a running thread owes some.
-    Silence { is_output_coming: bool },
+    /// The job has stored no output for a long time. The flags say whether a thread that is not lost may owe some,
+    /// and whether the job has had a [`Event::Hurry`].
+    Silence { is_output_coming: bool, is_hurried: bool },
     /// No node can have a worker for the job.
     Released,
 }
@@ -124,9 +125,11 @@ impl Ending<'_> {
             (Finishing, _) if threads.may_stop => Some(Action::RecordOutcome(Outcome::Succeeded)),
             (CatchingUp, _) if threads.may_stop => Some(Action::TellToStop),
             (Delivering, _) if threads.have_delivered => remove(),
-            // Only output is at stake. A success goes on waiting for that of threads that were not lost.
-            (Delivering, &Event::Silence { is_output_coming }) if !threads.hold_files => {
-                remove().filter(|_| !(is_success && is_output_coming))
+            // Only output is at stake. What holds that up may be a queue or the controllers' own disks.
+            (Delivering, &Event::Silence { is_output_coming, is_hurried })
+                if !threads.hold_files =>
+            {
+                remove().filter(|_| is_hurried || !is_output_coming)
             }
             _ => None,
         }

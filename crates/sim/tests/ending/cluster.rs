@@ -323,7 +323,7 @@ impl Cluster {
                 }
                 agent.on_stopped(guest.is_behind());
             }
-            Action::Silence => self.directory.give_up_on_output(JOB),
+            Action::Silence => self.directory.give_up_on_output(JOB, self.is_given_up),
             Action::Fault(fault) => {
                 let is_free = self.is_wide && matches!(fault, Fault::Hurry | Fault::Force);
                 self.faults_left = self.faults_left.checked_sub(u8::from(!is_free))?;

@@ -51,3 +51,13 @@ fn workers_that_stall_their_restores_hold_up_nobody_elses() {
     }
     assert!(!scene.has_logged("in time"), "the others had to wait for that");
 }
+
+#[test]
+fn a_worker_that_will_not_stop_is_killed_so_one_cancel_ends_its_job() {
+    let scene = Scene::start();
+    let job = scene.attack(&["spin"]);
+    scene.cluster.lines(job, 1);
+    scene.cluster.client().cancel(job).unwrap();
+    assert!(scene.has_logged(&format!("the worker of job {job} did not stop thread 0 in time")));
+    scene.assert_unharmed();
+}
