@@ -245,3 +245,36 @@ impl Drop for SharedPage {
         let _ = unsafe { rustix::mm::munmap(self.0.as_ptr().cast(), size_of::<Fields>()) };
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{chute::Putter, wait_times::Reader};
+    use tidewater_model::thread_time::State;
+
+    /// An overflow panics only where overflow checks are on, as they are in the suite.
+    #[test]
+    fn nothing_panics_on_a_page_that_its_tenant_has_filled() {
+        let (now, (page, file)) = (Duration::from_secs(1), SharedPage::create().unwrap());
+        let uses: [&dyn Fn(&Fields); 12] = [
+            &|it| [1, -1].into_iter().for_each(|change| it.add_runnable(change, now)),
+            &|it| _ = (it.runnable(|| now), it.runnable_now()),
+            &|it| it.note_run(ThreadId(1), &mut Stopwatch::default(), now),
+            &|it| _ = it.thread_times.read().count(),
+            &|it| _ = (it.lease(), it.rate(), it.is_paced(), it.anchor(), it.clock_origin_ns()),
+            &|it| _ = (it.set_lease(now), it.set_rate(1.0), it.set_paced(true)),
+            &|it| it.wait_times.change(Some((State::Peer, 1)), Some((State::Log, 1)), now),
+            &|it| _ = Reader::default().read(&it.wait_times, now),
+            &|it| _ = it.chute.put(&mut Putter::default(), b"mail"),
+            &|it| _ = it.chute.first(&mut Vec::new()),
+            &|it| it.clean_spans.while_scanning(|_| ()),
+            &|it| _ = it.grants.are_tended(now),
+        ];
+        for byte in [0xff, 0xfe, 0x80, 0x7f] {
+            for use_it in uses {
+                rustix::io::pwrite(&file, &vec![byte; size_of::<Fields>()], 0).unwrap();
+                use_it(&page);
+            }
+        }
+    }
+}
