@@ -270,6 +270,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A job could not remove an input folder](bugs/rule-cannot-remove-its-output-folder.md)
 - [A job found other commands, libraries and locales than the shell does](bugs/job-found-other-commands.md)
 - [A job gave way and came straight back](bugs/job-gives-way-and-comes-straight-back.md)
+- [A job grew beyond the cluster while some of it was on disk](bugs/job-outgrows-the-cluster-from-disk.md)
 - [A job read a damaged input, and its node died before anybody noticed](bugs/rotten-input-and-a-dead-node.md)
 - [A job succeeded without its unjoined children's files and output](bugs/unjoined-children-lose-their-results.md)
 - [A job that a slow store admitted read a later input](bugs/slow-submission-reads-a-later-input.md)
@@ -479,6 +480,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A task's empty folder raced with another's file](bugs/empty-folder-races-with-a-tasks-file.md)
 - [A tenant could use files that it had not uploaded](bugs/uploads-are-shared.md)
 - [A tenant that moved its threads could hold any amount of mail](bugs/moved-mail-escapes-quota.md)
+- [A tenant that wrote on the shared page made its worker panic](bugs/filled-page-panics-a-worker.md)
 - [A tenant's neighbour paid for its checkpoints](bugs/neighbour-pays-for-checkpoints.md)
 - [A tenant's waiting submissions kept it from cancelling a job](bugs/waiting-submissions-hold-up-a-cancel.md)
 - [A thread kept moving among equally crowded nodes](bugs/thread-tours-crowded-nodes.md)
@@ -786,6 +788,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Views, holes, link counts, `statfs` and limits on CPU time differed from Linux's](bugs/views-holes-and-limits-differ.md)
 - [Wall clocks ended sleeps and fired alarms](bugs/wall-clocks-end-sleeps.md)
 - [What a lie from a worker does to other tenants](bugs/what-a-worker-can-lie-about.md)
+- [What a restore costs a tenant is not made good (open)](bugs/held-up-restore-costs-a-share.md)
 - [What was piped into a job was one more file in its folder](bugs/piped-input-is-a-file.md)
 - [While one thread waits for a node, ended jobs use up their tenant's quota](bugs/ended-jobs-use-up-a-quota.md)
 - [Wild pointers and huge frames did not fault](bugs/wild-pointers-do-not-fault.md)

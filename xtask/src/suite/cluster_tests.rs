@@ -13,13 +13,14 @@ const CASE_LIMIT: Duration = Duration::from_secs(600);
 
 /// The first two draw new seeds, and the next four have seeds that once failed. The rest must each catch
 /// a bug against one of P1 to P4, and end as soon as they have.
-const CAMPAIGNS: [(&str, &str); 10] = [
+const CAMPAIGNS: [(&str, &str); 11] = [
     ("new-seed", "--minutes 1.5"),
     ("coupled-new-seed", "--minutes 1.5 --coupled"),
     ("stewards", "--minutes 1.5 --cell-nodes 1 --seed 9112"),
     ("coupled", "--minutes 1.5 --coupled --seed 9113"),
     ("changing-recovery", "--minutes 1.5 --changing --seed 8111"),
     ("once-unfair", "--minutes 1.5 --coupled --seed 2700233414"),
+    ("slow-restore", "--minutes 1.5 --coupled --seed 2304957115"),
     ("planted-p1", "--plant skip-fence --seed 1 --minutes 20"),
     ("planted-p2", "--plant skip-second-copy --seed 1 --minutes 20"),
     ("planted-p3", "--plant skip-mail-dedup --seed 1"),

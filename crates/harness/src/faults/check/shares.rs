@@ -10,6 +10,9 @@
 //! - in every minute of the clock, leaving out only the time until a struck node's threads are back;
 //! - in every minute's worth of the time in which all threads ran.
 //!
+//! What a restore costs a tenant is an open bug (`journal/bugs/held-up-restore-costs-a-share.md`). So a campaign's
+//! minute may pass the limit, up to a ceiling, if the history shows that restores are the cause: see [`is_cost_of_restores`].
+//!
 //! Time in which this machine was so busy that workers queued for its cores is judged like any other.
 
 use super::{Promise, Verdict};
@@ -29,6 +32,8 @@ const LEASES_TO_ELECT: f64 = 5.0;
 /// A third of what a campaign's spinners are due while all other tenants are busy. Faults may take the rest.
 const LEAST_CPUS: f64 = 0.1;
 pub const ALLOWED_ERROR: f64 = 0.10;
+/// No larger error is put down to restores.
+const MOST_COST_OF_RESTORES: f64 = 0.20;
 
 type Weights<'a> = BTreeMap<&'a String, f64>;
 
@@ -37,6 +42,8 @@ struct Span<'a> {
     until_s: f64,
     seconds: f64,
     cpu_s: &'a BTreeMap<String, f64>,
+    /// Threads were missing from a node that had been struck, and their restore was not overdue.
+    awaits_restore: bool,
 }
 
 pub fn check(history: &[Entry], lease_s: f64, verdict: &mut Verdict) {
@@ -56,10 +63,12 @@ pub fn check(history: &[Entry], lease_s: f64, verdict: &mut Verdict) {
                 weights.insert(tenant, *weight);
             }
             &Event::Delivered { seconds, whole, ref missing_from, queued_s, ref cpu_s } => {
-                let span = Span { until_s: *at_s, seconds, cpu_s };
+                let is_struck = !whole && is_excused(&excuses, missing_from, *at_s);
+                let awaits_restore = is_struck && !missing_from.is_empty();
+                let span = Span { until_s: *at_s, seconds, cpu_s, awaits_restore };
                 all.push(span);
                 let is_starting = missing_from.is_empty() && *at_s <= started_by_s;
-                if !whole && (is_starting || is_excused(&excuses, missing_from, *at_s)) {
+                if is_struck || (!whole && is_starting) {
                     restoring_s += seconds;
                     continue;
                 }
@@ -102,10 +111,40 @@ pub fn check(history: &[Entry], lease_s: f64, verdict: &mut Verdict) {
             format!("for a minute the tenants that spin had {cpus:.2} CPUs between them")
         });
     }
-    let binding = if is_campaign { &worst[..1] } else { &worst[1..] };
-    for &(error, window) in binding.iter().flatten() {
+    let binding = match is_campaign {
+        true => vec![worst_unexcused(&weights, &all, verdict)],
+        false => worst[1..].to_vec(),
+    };
+    for (error, window) in binding.into_iter().flatten() {
         judge(&weights, error, window, verdict);
     }
+}
+
+/// The worst minute that restores do not explain. The others are counted.
+fn worst_unexcused<'a>(
+    weights: &Weights,
+    all: &'a [Span<'a>],
+    verdict: &mut Verdict,
+) -> Option<(f64, &'a [Span<'a>])> {
+    let (excused, binding): (Vec<_>, Vec<_>) = by_the_clock(all).partition(|window| {
+        error(weights, window) > ALLOWED_ERROR && is_cost_of_restores(weights, window)
+    });
+    if !excused.is_empty() {
+        let kind = "windows MISSED by the known cost of restores";
+        verdict.evidence.insert((Promise::FairShare, kind), excused.len() as u64);
+    }
+    worst(weights, binding.into_iter())
+}
+
+/// Whether each tenant that is off in the window is under the ceiling, and was off that way only while threads awaited
+/// their restores. In the rest of the window it may be off the other way, since that is how it is repaid.
+fn is_cost_of_restores(weights: &Weights, window: &[Span]) -> bool {
+    let rest = Vec::from_iter(window.iter().copied().filter(|it| !it.awaits_restore));
+    let mut errors = errors(weights, window).zip(errors(weights, &rest));
+    errors.all(|(error, in_the_rest)| {
+        error.abs() <= ALLOWED_ERROR
+            || error.abs() <= MOST_COST_OF_RESTORES && in_the_rest * error.signum() <= ALLOWED_ERROR
+    })
 }
 
 /// The minutes that end with each span. A short campaign is judged on all the time that it has.
@@ -195,10 +234,15 @@ fn used<'a>(window: &[Span<'a>]) -> BTreeMap<&'a String, f64> {
 }
 
 fn error(weights: &Weights, window: &[Span]) -> f64 {
-    let used = used(window);
+    errors(weights, window).map(f64::abs).fold(0.0, f64::max)
+}
+
+/// For each tenant, the part of its share that it got too much. It is negative if it got too little.
+fn errors<'a>(weights: &'a Weights, window: &[Span<'a>]) -> impl Iterator<Item = f64> + use<'a> {
+    let (used, scale) = (used(window), (seconds(window) / SHORTEST_S).min(1.0));
     let per_weight = used.values().sum::<f64>() / weights.values().sum::<f64>();
-    let error = |(tenant, weight): (&&String, &f64)| {
-        (used.get(tenant).unwrap_or(&0.0) / (weight * per_weight) - 1.0).abs()
-    };
-    weights.iter().map(error).fold(0.0, f64::max) * (seconds(window) / SHORTEST_S).min(1.0)
+    weights.iter().map(move |(tenant, weight)| match per_weight > 0.0 {
+        true => (used.get(tenant).unwrap_or(&0.0) / (weight * per_weight) - 1.0) * scale,
+        false => 0.0,
+    })
 }

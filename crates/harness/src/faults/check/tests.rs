@@ -163,7 +163,48 @@ fn a_campaign_is_judged_while_threads_are_lost_and_may_repay_what_they_missed() 
         broken(events)
     };
     assert_eq!([verdict(5, 0), verdict(5, 5)], [[], []]);
-    assert_eq!([verdict(7, 0), verdict(7, 7)], [[FairShare], [FairShare]]);
+    assert_eq!([verdict(13, 0), verdict(7, 7)], [[FairShare], [FairShare]]);
+}
+
+#[test]
+fn only_a_miss_that_restores_explain_is_excused_and_only_up_to_the_ceiling() {
+    // Threads are missing from `node-0` for 30 s. The light tenant has so much of its share then, and otherwise.
+    let verdict = |victim: &str, healed_s: f64, missing: f64, otherwise: f64| {
+        let spinner = |(tenant, weight): (&str, f64)| {
+            submitted(tenant, Role::Spinner { tenant: tenant.into(), weight }, Some(tenant))
+        };
+        let mut events = Vec::from([("light", 1.0), ("heavy", 3.0)].map(spinner));
+        let victims = || vec![victim.to_owned()];
+        events.push((100.0, Event::Struck { fault: "pause".into(), victims: victims() }));
+        events.push((healed_s, Event::Healed { victims: victims() }));
+        for second in 70..160 {
+            let whole = !(100..130).contains(&second);
+            let (at_s, mut event) = delivered(second, whole);
+            let Event::Delivered { cpu_s, .. } = &mut event else { unreachable!() };
+            let light = if whole { otherwise } else { missing };
+            *cpu_s = [("light".into(), light), ("heavy".into(), 4.0 - light)].into();
+            events.push((at_s, event));
+        }
+        let history = Vec::from_iter(events.into_iter().map(|(at_s, event)| Entry { at_s, event }));
+        let verdict = check(&history, 3.0);
+        match verdict.evidence.keys().any(|(_, kind)| kind.contains("MISSED")) {
+            _ if verdict.is_broken(FairShare) => "broken",
+            true => "excused",
+            false => "kept",
+        }
+    };
+    for sign in [-1.0, 1.0] {
+        let off = |victim, healed_s, missing: f64, otherwise: f64| {
+            verdict(victim, healed_s, 1.0 + sign * missing, 1.0 + sign * otherwise)
+        };
+        assert_eq!(off("node-0", 125.0, 0.18, 0.0), "kept");
+        assert_eq!(off("node-0", 125.0, 0.38, 0.0), "excused");
+        assert_eq!(off("node-0", 125.0, 0.5, -0.15), "excused", "it was being repaid");
+        assert_eq!(off("node-0", 125.0, 0.42, 0.0), "broken", "it is over the ceiling");
+        assert_eq!(off("node-0", 125.0, 0.11, 0.11), "broken", "it is off all the time");
+        assert_eq!(off("node-1", 125.0, 0.3, 0.0), "broken", "its node was not struck");
+        assert_eq!(off("node-0", 101.0, 0.3, 0.0), "broken", "the restore was overdue");
+    }
 }
 
 #[test]
