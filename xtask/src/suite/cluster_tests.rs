@@ -11,7 +11,7 @@ use std::{env, fs, path, path::Path, path::PathBuf, process::Command, time::Dura
 
 const CASE_LIMIT: Duration = Duration::from_secs(600);
 
-/// The first two draw new seeds, and the next four have seeds that once failed. The rest must each catch
+/// The first two draw new seeds, and the next five have seeds that once failed. The rest must each catch
 /// a bug against one of P1 to P4, and end as soon as they have.
 const CAMPAIGNS: [(&str, &str); 11] = [
     ("new-seed", "--minutes 1.5"),

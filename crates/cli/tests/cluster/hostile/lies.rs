@@ -107,10 +107,17 @@ fn a_worker_that_says_it_is_full_keeps_no_thread_on_a_draining_node() {
 #[test]
 fn nor_does_one_that_says_it_has_room_and_fails_each_thread_that_comes() {
     let scene = Scene::with(2, "", |_| ());
-    let job = scene.cluster.submit(&Launch { ranks: 2, ..super::hostile(&["brim"]) });
-    scene.cluster.lines(job, 2);
-    let nodes = Vec::from_iter(scene.cluster.running(job).into_iter().flat_map(|it| it.node));
-    assert_ne!(nodes[0], nodes[1], "the test needs a rank on each node");
+    let mut nodes = Vec::new();
+    // The planner may bring the ranks together as they start, and such workers let none be moved apart.
+    until("a job has a rank on each node", || {
+        let job = scene.cluster.submit(&Launch { ranks: 2, ..super::hostile(&["brim"]) });
+        scene.cluster.lines(job, 2);
+        nodes = Vec::from_iter(scene.cluster.running(job).into_iter().flat_map(|it| it.node));
+        if nodes[0] == nodes[1] {
+            scene.end(job);
+        }
+        nodes[0] != nodes[1]
+    });
 
     let drained = scene.cluster.client().drain(&nodes[1], Duration::from_secs(40)).unwrap();
 
