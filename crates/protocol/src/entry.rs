@@ -115,6 +115,16 @@ impl Entry {
             Some(point) => &point.holders,
         }
     }
+
+    /// The holders that must keep their copies, besides the newest. A rank that would be born again has some
+    /// once it has answered a round, which may commit whenever the other ranks have answered too.
+    pub fn relied_on(&self) -> &[Holder] {
+        let answer = self.member.as_deref().and_then(Member::answer).filter(|it| !it.is_blank());
+        match (self.restored_from(), answer) {
+            ([], Some(point)) => &point.holders,
+            (holders, _) => holders,
+        }
+    }
 }
 
 /// Whether a living thread has made files that its job's user is to get.

@@ -167,7 +167,7 @@ impl State {
             self.members.get(holder.node).is_some_and(|it| it.member().spec.disk == holder.disk)
         };
         let need = |entry: &Entry| {
-            let holders = entry.restored_from().iter().filter(has_its_disk);
+            let holders = entry.relied_on().iter().filter(has_its_disk);
             holders.clone().find(|it| it.node == node)?;
             let mut others = holders.filter(|it| it.node != node);
             let is_last = others

@@ -47,7 +47,7 @@ impl State {
     /// The holders of each checkpoint and volume that has a copy on this node. What is lost holds up nothing.
     pub(super) fn holdings(&self, id: NodeId) -> impl Iterator<Item = &[Holder]> {
         let chains = self.directory.held_by(id).flat_map(|(_, entry)| {
-            let committed = Some(entry.restored_from()).filter(|it| *it != entry.holders);
+            let committed = Some(entry.relied_on()).filter(|it| *it != entry.holders);
             committed.into_iter().chain([&entry.holders[..]])
         });
         let volumes = self.volumes.on(id).filter(|it| !it.is_all_lost());

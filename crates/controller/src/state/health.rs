@@ -43,7 +43,7 @@ impl State {
     pub fn thread_health(&self, silent: &BTreeSet<NodeId>) -> PartHealth {
         // A thread with no holders has confirmed nothing, and can be born again.
         let is_at_risk = |key, entry: &Entry| {
-            let holders = entry.restored_from();
+            let holders = entry.relied_on();
             let too_few = !self.members.roster().any_may_go(holders)
                 || holders.iter().any(|it| silent.contains(&it.node));
             let awaits_room = entry.owner.is_none() || self.directory.unhoused_bytes(key).is_some();

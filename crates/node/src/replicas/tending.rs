@@ -120,7 +120,7 @@ impl Session {
                 .entry()
                 .holders
                 .iter()
-                .chain(thread.entry().restored_from())
+                .chain(thread.entry().relied_on())
                 .any(|named| named.node == holder);
             let keeper = &mut thread.copy.keeper;
             if !is_named {

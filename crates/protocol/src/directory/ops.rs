@@ -3,6 +3,7 @@
 use super::{Directory, Outcome};
 use crate::ending::Event;
 use crate::entry::{CatchUp, Entry, Files, MOST_EXTENTS, MailReplay, Op, Seat};
+use crate::job_recovery::Report;
 use tidewater_model::{Epoch, Exit, ThreadId, ThreadKey};
 
 /// A thread whose worker has died this often, less what has been forgiven, fails its job.
@@ -145,6 +146,13 @@ impl Directory {
             &Op::Suspended(saved) => return self.note_suspended(key, asker, saved),
             &Op::ReadyToSuspend { order, saved } if entry.suspension_order() == Some(order) => {
                 return self.note_saved(key, entry.epoch, saved);
+            }
+            // A change of holders has overtaken it, so its own may have been dismissed. The rank
+            // has then saved a newer cut, whose round takes this one's place.
+            Op::Report(Report::Reached { point, .. })
+                if !point.is_blank() && point.holders != entry.holders =>
+            {
+                return;
             }
             Op::Report(report) => return self.hear(key, report),
             Op::RollBack if entry.member.is_some() && entry.intent.is_none() => {

@@ -15,7 +15,7 @@ pub(super) struct Replicas {
 
 /// A rank's committed checkpoint may be on other nodes than its newest.
 fn nodes(entry: Option<&Entry>) -> impl Iterator<Item = NodeId> {
-    let holders = entry.into_iter().flat_map(|it| it.holders.iter().chain(it.restored_from()));
+    let holders = entry.into_iter().flat_map(|it| it.holders.iter().chain(it.relied_on()));
     holders.map(|holder| holder.node)
 }
 

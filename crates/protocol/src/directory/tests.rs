@@ -275,6 +275,27 @@ fn a_stopped_rank_of_a_coupled_job_commits_without_the_others() {
 }
 
 #[test]
+fn a_round_commits_no_point_whose_holders_could_have_been_dismissed() {
+    let on = |node| vec![Holder { node: NodeId(node), disk: 1, boot: 1 }];
+    let point = |holders| Point { log_end: 5, holders, ..Point::default() };
+    let answer = Op::Report(Report::Reached { round: 1, point: point(on(1)) });
+    let change = Op::Hold { version: 1, holders: on(2) };
+    for (ops, relied_on) in [([&answer, &change], on(1)), ([&change, &answer], Vec::new())] {
+        let mut directory = directory(2);
+        directory.couple_job(JOB);
+        let first =
+            [Op::Hold { version: 0, holders: on(1) }, Op::Report(Report::WantRound { after: 0 })];
+        first.iter().chain(ops).for_each(|op| directory.apply(A, KEY, BORN, op));
+        assert_eq!(directory.entry(KEY).unwrap().relied_on(), relied_on);
+        assert_eq!(directory.held_by(NodeId(1)).count(), relied_on.len());
+
+        let last = Op::Report(Report::Reached { round: 1, point: Point::default() });
+        directory.apply(A, ThreadKey { thread: ThreadId(1), ..KEY }, BORN, &last);
+        assert_eq!(directory.entry(KEY).unwrap().restored_from(), relied_on);
+    }
+}
+
+#[test]
 fn a_failed_rank_is_restored_for_its_mail_while_others_catch_up() {
     let (mut directory, failed) = (with_files_on_b(), ThreadKey { thread: ThreadId(1), ..KEY });
     let exit = Exit { status: 3, reason: None };

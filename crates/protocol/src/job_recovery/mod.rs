@@ -77,6 +77,11 @@ impl Member {
         let job = Progress { mode: Mode::Job, is_final: true, ..Progress::default() };
         Self { job, saved_cut: Some(0), ..Self::default() }
     }
+
+    /// The point that the open round would commit.
+    pub fn answer(&self) -> Option<&Point> {
+        self.job.round_cut.and(self.reached.as_ref())
+    }
 }
 
 /// A state to which a rank can be restored: a checkpoint and so much log, synced on these holders.
