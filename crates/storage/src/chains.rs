@@ -162,6 +162,12 @@ impl Chains {
         saving::commit(self.store(), saves)
     }
 
+    /// Makes room for a save that keeps the newest checkpoint, by dropping the one that was kept before it.
+    /// Says whether there was one.
+    pub fn drop_outdated_kept(&self, key: ThreadKey, save: Save) -> bool {
+        self.store().note(Change::DropKept(key, save))
+    }
+
     /// The thread's newest checkpoint, unless that is its birth. Later saves do not disturb it.
     pub fn open_checkpoint(&self, key: ThreadKey) -> Result<Option<Checkpoint>, Refusal> {
         Checkpoint::open(self.store(), key)

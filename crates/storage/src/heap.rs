@@ -53,6 +53,8 @@ pub struct Heap {
     /// The kernel reports a lost write to only one sync, so syncs take turns.
     syncing: Mutex<()>,
     failed_syncs: AtomicU64,
+    /// A trim would pass over the slots that another has taken and has yet to return.
+    trimming: Mutex<()>,
 }
 
 /// How many syncs had failed when something began to be written.
@@ -81,6 +83,7 @@ impl Heap {
             writes: Turnstile::default(),
             syncing: Mutex::default(),
             failed_syncs: AtomicU64::new(0),
+            trimming: Mutex::default(),
         }
     }
 
@@ -101,8 +104,14 @@ impl Heap {
         Ok(self.file.metadata()?.len() / PAGE_BYTES)
     }
 
-    /// Writes up to `MOST_SLOTS` aligned pages to free slots, and adds those to `span`.
-    pub fn extend(self: &Arc<Self>, span: &mut Span, pages: &[u8]) -> Result<(), Refusal> {
+    /// Writes up to `MOST_SLOTS` aligned pages to free slots, and adds those to `span`. If the disk is full
+    /// though the free slots have been returned, it calls `make_room`, and tries once more while it holds what that returns.
+    pub fn extend<T>(
+        self: &Arc<Self>,
+        span: &mut Span,
+        pages: &[u8],
+        make_room: impl FnOnce(&Span) -> T,
+    ) -> Result<(), Refusal> {
         let slots = self.free.lock().take((pages.len() / PAGE) as u64);
         let offset = slots.start * PAGE_BYTES;
         span.heap.get_or_init(|| self.clone());
@@ -111,14 +120,17 @@ impl Heap {
             _ => span.extents.push(slots),
         }
         let write = || self.writes.pass(|| self.file.write_all_at(pages, offset));
-        match write() {
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
-                self.trim();
-                write()
-            }
-            result => result,
+        let mut result = write().map_err(disk_failed);
+        if result == Err(Refusal::Full) {
+            self.trim();
+            result = write().map_err(disk_failed);
         }
-        .map_err(disk_failed)
+        if result == Err(Refusal::Full) {
+            let _turn = make_room(span);
+            self.trim();
+            result = write().map_err(disk_failed);
+        }
+        result
     }
 
     /// Reads whole pages. What is cut off or twice unreadable is corrupt.
@@ -159,18 +171,9 @@ impl Heap {
 
     /// Returns free slots to the filesystem. Where it cannot take them, they are still reused.
     pub fn trim(&self) {
+        let _turn = self.trimming.lock();
         let punch = |slots: Range<u64>| {
-            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-            // To punch a part of a disk's block would write the rest again.
-            let whole = self.block.whole_within(&slots);
-            for start in whole.clone().step_by(TRIM_SLOTS as usize) {
-                let len = TRIM_SLOTS.min(whole.end - start) * PAGE_BYTES;
-                if let Err(error) =
-                    rustix::fs::fallocate(&self.file, flags, start * PAGE_BYTES, len)
-                {
-                    tracing::debug!(%error, "could not return free space to the filesystem");
-                }
-            }
+            self.punch(&slots);
             self.free.lock().give(slots);
         };
         let mut next = 0;
@@ -182,6 +185,26 @@ impl Heap {
         let len = self.len_slots().unwrap_or_default();
         let tail = self.free.lock().take_tail(len);
         tail.into_iter().for_each(punch);
+    }
+
+    /// Returns to the filesystem slots that nobody will read again. They stay their span's, which the caller holds.
+    pub fn discard(&self, mut slots: Vec<u64>) {
+        slots.sort_unstable();
+        for run in slots.chunk_by(|slot, next| slot + 1 == *next) {
+            self.punch(&(run[0]..run[0] + run.len() as u64));
+        }
+    }
+
+    fn punch(&self, slots: &Range<u64>) {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        // To punch a part of a disk's block would write the rest again.
+        let whole = self.block.whole_within(slots);
+        for start in whole.clone().step_by(TRIM_SLOTS as usize) {
+            let len = TRIM_SLOTS.min(whole.end - start) * PAGE_BYTES;
+            if let Err(error) = rustix::fs::fallocate(&self.file, flags, start * PAGE_BYTES, len) {
+                tracing::debug!(%error, "could not return free space to the filesystem");
+            }
+        }
     }
 }
 

@@ -13,10 +13,13 @@ use crate::{
     PAGE, encode,
     free_list::{BLOCK_SLOTS, MOST_SLOTS},
     heap::{Block, Heap, Span},
+    reclaim,
+    store::Store,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, atomic::AtomicU64};
 use tidewater_model::PageSet;
 use tidewater_protocol::chain::Refusal;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
@@ -79,6 +82,9 @@ pub struct Piece {
     pub pages: u64,
     trailer_bytes: u64,
     trailer_checksum: u64,
+    /// How many of its pages have been [discarded](Heap::discard) since the store was opened.
+    #[serde(skip)]
+    pub discarded_pages: AtomicU64,
 }
 
 /// Where one copy of a page is.
@@ -93,13 +99,7 @@ pub struct Place {
 impl Piece {
     /// Where this layer's pages are, in the order that they were written.
     pub fn places(&self, heap: &Heap, layer: usize) -> Result<Vec<Place>, Refusal> {
-        let index = self.read_trailer(heap)?;
-        let entries = index.as_chunks::<INDEX_ENTRY_BYTES>().0.iter();
-        let place = |(entry, slot): (&[u8; INDEX_ENTRY_BYTES], u64)| {
-            let entry = u128::from_le_bytes(*entry);
-            Place { address: entry as u64, checksum: (entry >> 64) as u64, slot, layer }
-        };
-        Ok(entries.zip(self.span.slots()).map(place).collect())
+        Ok(places_in(&self.read_trailer(heap)?, &self.span, layer).collect())
     }
 
     fn read_trailer(&self, heap: &Heap) -> Result<Vec<u8>, Refusal> {
@@ -138,8 +138,8 @@ pub struct HeadWriter {
 
 impl HeadWriter {
     /// `record_bytes` only sizes the buffer.
-    pub fn new(heap: &Arc<Heap>, record_bytes: usize) -> Self {
-        let writer = LayerWriter::new(heap, record_bytes.div_ceil(PAGE) as u64 + 1);
+    pub fn new(store: &Arc<Store>, record_bytes: usize) -> Self {
+        let writer = LayerWriter::new(store, record_bytes.div_ceil(PAGE) as u64 + 1);
         Self { writer, checksum: Xxh3::new(), rest: Vec::new() }
     }
 
@@ -165,7 +165,8 @@ impl HeadWriter {
 
 /// Writes a layer, a block at a time. After an error it can only be dropped.
 pub struct LayerWriter {
-    heap: Arc<Heap>,
+    store: Arc<Store>,
+    may_reclaim: bool,
     span: Span,
     block: Block,
     filled: usize,
@@ -174,9 +175,14 @@ pub struct LayerWriter {
 }
 
 impl LayerWriter {
-    pub fn new(heap: &Arc<Heap>, buffer_slots: u64) -> Self {
-        let (span, block) = (Span::default(), Block::new(buffer_slots));
-        Self { heap: heap.clone(), span, block, filled: 0, pages: 0, trailer: Vec::new() }
+    pub fn new(store: &Arc<Store>, buffer_slots: u64) -> Self {
+        let (store, span, block) = (store.clone(), Span::default(), Block::new(buffer_slots));
+        Self { store, may_reclaim: true, span, block, filled: 0, pages: 0, trailer: Vec::new() }
+    }
+
+    /// It takes only room that is free already, since [`reclaim`] waits for merges to end.
+    pub fn for_merge(store: &Arc<Store>, buffer_slots: u64) -> Self {
+        Self { may_reclaim: false, ..Self::new(store, buffer_slots) }
     }
 
     /// Adds the `pages` that lie at `addresses`. If they are many, and aligned, they are not copied first.
@@ -194,7 +200,7 @@ impl LayerWriter {
             let is_aligned = piece.as_ptr().addr().is_multiple_of(PAGE);
             if is_aligned && piece.len() >= BLOCK_SLOTS as usize * PAGE {
                 self.flush()?;
-                self.heap.extend(&mut self.span, piece)?;
+                self.write(Some(piece))?;
             } else {
                 piece.chunks(PAGE).try_for_each(|page| self.put(page))?;
             }
@@ -216,6 +222,7 @@ impl LayerWriter {
             pages: self.pages,
             trailer_bytes: trailer.len() as u64,
             trailer_checksum: xxh3_64(&trailer),
+            discarded_pages: AtomicU64::new(0),
         }))
     }
 
@@ -229,11 +236,34 @@ impl LayerWriter {
     }
 
     fn flush(&mut self) -> Result<(), Refusal> {
-        match std::mem::take(&mut self.filled) {
-            0 => Ok(()),
-            filled => self.heap.extend(&mut self.span, &self.block[..filled]),
-        }
+        if self.filled == 0 { Ok(()) } else { self.write(None) }
     }
+
+    /// Writes `pages`, or else what the block holds.
+    fn write(&mut self, pages: Option<&[u8]>) -> Result<(), Refusal> {
+        let pages = pages.unwrap_or_else(|| &self.block[..std::mem::take(&mut self.filled)]);
+        self.store.heap.extend(&mut self.span, pages, |span| {
+            self.may_reclaim.then(|| {
+                self.store.heap.discard(rewritten_slots(&self.trailer, span));
+                reclaim::run(&self.store)
+            })
+        })
+    }
+}
+
+/// The slots of an unfinished layer whose pages it has been given again since.
+fn rewritten_slots(index: &[u8], span: &Span) -> Vec<u64> {
+    let mut last = HashMap::new();
+    let places = places_in(index, span, 0);
+    places.filter_map(|place| last.insert(place.address, place.slot)).collect()
+}
+
+fn places_in(index: &[u8], span: &Span, layer: usize) -> impl Iterator<Item = Place> {
+    let entries = index.as_chunks::<INDEX_ENTRY_BYTES>().0.iter();
+    entries.zip(span.slots()).map(move |(entry, slot)| {
+        let entry = u128::from_le_bytes(*entry);
+        Place { address: entry as u64, checksum: (entry >> 64) as u64, slot, layer }
+    })
 }
 
 #[test]

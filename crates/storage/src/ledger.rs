@@ -150,6 +150,12 @@ impl Ledger {
         self.state.lock()
     }
 
+    /// Locks the state at a moment when no renewal has a copy of the table.
+    pub fn lock_between_renewals(&self) -> MutexGuard<'_, State> {
+        let _turn = self.renewal.lock();
+        self.lock()
+    }
+
     /// Locks the state at a moment when the journal has room for `entries`.
     pub fn reserve(&self, entries: &[Entry]) -> Result<MutexGuard<'_, State>, Refusal> {
         let bytes = entries.iter().map(|entry| entry.bytes.len()).sum();
@@ -192,6 +198,13 @@ impl Ledger {
     /// Starts a new journal from the table as it stands, if the old one is broken or filling up.
     pub fn renew(&self) -> Result<(), Refusal> {
         self.renew_if(0, State::wants_renewal)
+    }
+
+    /// Room has been made, so the next renewal need not wait for [`RETRY_AFTER`].
+    pub fn forget_failure(&self) {
+        if let Some((when, _)) = &mut *self.renewal.lock() {
+            *when = when.checked_sub(RETRY_AFTER).unwrap_or(*when);
+        }
     }
 
     fn renew_if(&self, bytes: usize, needed: impl Fn(&State) -> bool) -> Result<(), Refusal> {

@@ -28,6 +28,7 @@ mod ledger;
 mod losses;
 mod merge;
 mod offload;
+mod reclaim;
 mod restored_volumes;
 mod saving;
 mod scatter;

@@ -3,6 +3,9 @@
 //! Once merges have caught up, a checkpoint's layers hold at most half as much again as its pages.
 //! Each page that is copied to save space frees at least a third of a page, so the cost of merging
 //! follows the bytes that changed. Layers that are merely too many are merged in tiers of like size.
+//!
+//! A merge needs room for its copies. Without that it takes only the layers that are nearly dead, and leaves
+//! the rest to [`crate::reclaim`].
 
 use crate::{
     PAGE,
@@ -15,7 +18,7 @@ use crate::{
 };
 use std::sync::Arc;
 use tidewater_model::ThreadKey;
-use tidewater_protocol::chain::Refusal;
+use tidewater_protocol::chain::{Refusal, Stamp};
 
 /// Each layer costs a reader one more request for its index, and one for each range it reads.
 const MOST_LAYERS: usize = 8;
@@ -37,27 +40,62 @@ pub fn is_overdue(image: &Image) -> bool {
 
 /// Merges the thread's layers if that is due, giving up when `go_on` says so.
 pub fn run(store: &Arc<Store>, key: ThreadKey, go_on: impl Fn() -> bool) {
-    if let Err(refusal) = merge(store, key, go_on) {
+    let _turn = store.turns.merge();
+    let go_on = || !store.turns.is_room_wanted() && go_on();
+    let outcome = [Reach::Due, Reach::NearlyDead, Reach::Dead]
+        .into_iter()
+        .map(|reach| merge(store, key, reach, go_on))
+        .find(|outcome| *outcome != Err(Refusal::Full));
+    if let Err(refusal) = outcome.unwrap_or(Err(Refusal::Full)) {
         tracing::debug!(thread = %key, %refusal, "a merge is put off until the next save");
     }
 }
 
-fn merge(store: &Arc<Store>, key: ThreadKey, go_on: impl Fn() -> bool) -> Result<(), Refusal> {
-    let Some((_, _, image)) = store.image(key)? else { return Ok(()) };
+/// Drops the layers that have no live page. That takes no room in the heap.
+pub fn drop_dead_layers(store: &Arc<Store>, key: ThreadKey) -> Result<(), Refusal> {
+    merge(store, key, Reach::Dead, || true)
+}
+
+/// Which layers a merge replaces.
+#[derive(Clone, Copy, PartialEq)]
+enum Reach {
+    Due,
+    NearlyDead,
+    Dead,
+}
+
+fn merge(
+    store: &Arc<Store>,
+    key: ThreadKey,
+    reach: Reach,
+    go_on: impl Fn() -> bool,
+) -> Result<(), Refusal> {
+    let Some((stamp, _, image)) = store.image(key)? else { return Ok(()) };
     let sizes = sizes(&image);
-    let Some(first) = first_to_examine(&sizes, image.present_pages) else { return Ok(()) };
+    let first = match reach {
+        Reach::Due => first_to_examine(&sizes, image.present_pages),
+        Reach::NearlyDead | Reach::Dead => Some(0),
+    };
+    let Some(first) = first else { return Ok(()) };
     let stack = Stack { store: store.clone(), key, image };
     let mut places = stack.live_places(&stack.present()?, first)?;
     let mut live = vec![0; sizes.len()];
     places.iter().for_each(|place| live[place.layer] += 1);
-    let victims = choose_victims(&sizes, &live, first);
+    let victims = match reach {
+        Reach::Due => choose_victims(&sizes, &live, first),
+        Reach::NearlyDead => (0..sizes.len()).filter(|&at| 16 * live[at] <= sizes[at]).collect(),
+        Reach::Dead => (0..sizes.len()).filter(|&at| live[at] == 0).collect(),
+    };
+    if victims.is_empty() {
+        return Ok(());
+    }
     places.retain(|place| victims.contains(&place.layer));
 
     let mark = store.heap.mark();
-    let mut writer = LayerWriter::new(&store.heap, places.len() as u64 + 1);
+    let mut writer = LayerWriter::for_merge(store, places.len() as u64 + 1);
     let mut pages = Block::zeroed(places.len().min(COPY_PAGES) * PAGE);
     for places in places.chunks(COPY_PAGES) {
-        if !go_on() || !is_still_beneath(&stack, &store.ledger.lock().table) {
+        if !go_on() || !is_still_beneath(&stack, stamp, &store.ledger.lock().table) {
             return Ok(());
         }
         let pages = &mut pages[..places.len() * PAGE];
@@ -69,14 +107,18 @@ fn merge(store: &Arc<Store>, key: ThreadKey, go_on: impl Fn() -> bool) -> Result
         return Ok(());
     }
     let results = store.record([Change::Merge { key, victims, merged }], |state, entry| {
-        if is_still_beneath(&stack, &state.table) { state.apply(entry) } else { Ok(()) }
+        if is_still_beneath(&stack, stamp, &state.table) { state.apply(entry) } else { Ok(()) }
     });
     results.into_iter().collect()
 }
 
-/// Deltas may be added on top during a merge. Any other change makes the merge moot.
-fn is_still_beneath(seen: &Stack, table: &Table) -> bool {
-    let Ok(Some((_, _, now))) = table.image(seen.key) else { return false };
+/// Deltas may be added on top during a merge. Any other change makes the merge moot. A kept checkpoint
+/// that has been gone back to may have the same layers, and need more of their pages.
+fn is_still_beneath(seen: &Stack, stamp: Stamp, table: &Table) -> bool {
+    let Ok(Some((newest, _, now))) = table.image(seen.key) else { return false };
+    if !newest.serves_as(stamp, stamp.lineage) {
+        return false;
+    }
     let (seen, now) = (&seen.image.layers, &now.layers);
     seen.len() <= now.len() && seen.iter().zip(now).all(|(seen, now)| Arc::ptr_eq(seen, now))
 }

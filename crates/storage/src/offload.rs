@@ -71,7 +71,7 @@ pub fn run(store: &Arc<Store>, most_bytes: u64) -> Result<(), Refusal> {
         total_bytes -= bytes;
         let tail = store.ledger.lock().table.tail(key).map(|(from, tail)| (from, tail.to_vec()));
         let Some((from, tail)) = tail.filter(|(_, tail)| !tail.is_empty()) else { continue };
-        let mut writer = HeadWriter::new(&store.heap, tail.len());
+        let mut writer = HeadWriter::new(store, tail.len());
         writer.push(&tail)?;
         let head = writer.finish(&PageSet::default())?;
         let image = Image { head, layers: Vec::new(), present_pages: 0 };

@@ -9,6 +9,7 @@ use crate::{
     free_list::BLOCK_SLOTS,
     heap::SyncMark,
     image::{HeadWriter, Image, LayerWriter},
+    reclaim,
     store::Store,
     table::Change,
 };
@@ -44,7 +45,7 @@ struct Written {
 impl Saving {
     pub(crate) fn begin(store: &Arc<Store>, key: ThreadKey, save: Save) -> Result<Self, Refusal> {
         store.ledger.lock().table.admits(key, &save)?;
-        let (mark, writer) = (store.heap.mark(), Ok(LayerWriter::new(&store.heap, BLOCK_SLOTS)));
+        let (mark, writer) = (store.heap.mark(), Ok(LayerWriter::new(store, BLOCK_SLOTS)));
         Ok(Self { store: store.clone(), key, save, mark, written: Vec::new(), writer, head: None })
     }
 
@@ -62,8 +63,7 @@ impl Saving {
 
     /// Adds the next part of the record, ahead of the last, which [`Saving::finish`] takes.
     pub fn write_record(&mut self, part: &[u8]) -> Result<(), Refusal> {
-        let head =
-            self.head.get_or_insert_with(|| HeadWriter::new(&self.store.heap, part.len()).into());
+        let head = self.head.get_or_insert_with(|| HeadWriter::new(&self.store, part.len()).into());
         head.push(part).inspect_err(|refusal| self.writer = Err(refusal.clone()))
     }
 
@@ -74,8 +74,7 @@ impl Saving {
         let save = Save { log_from, ..save };
         Finished(writer.and_then(|writer| {
             let layers = writer.finish()?.into_iter().collect();
-            let mut head =
-                head.map_or_else(|| HeadWriter::new(&store.heap, record.len()), |it| *it);
+            let mut head = head.map_or_else(|| HeadWriter::new(&store, record.len()), |it| *it);
             head.push(&record)?;
             let head = head.finish(&present)?;
             let image = Image { head, layers, present_pages: present.bytes() / PAGE_BYTES };
@@ -115,7 +114,7 @@ pub(crate) fn commit(store: &Arc<Store>, saves: Vec<Finished>) -> Vec<Result<(),
         saves.iter().map(|save| save.as_ref().map(|_| ()).map_err(Refusal::clone)).collect();
     let mut waiting: Vec<(usize, Written)> =
         saves.into_iter().enumerate().filter_map(|(at, save)| Some((at, save.ok()?))).collect();
-    let mut accepted = Vec::new();
+    let (mut accepted, mut turn) = (Vec::new(), None);
 
     // A base is checked outside the lock. A delta whose base was replaced meanwhile goes round
     // again: its check then fails, or passes against a newer stamp, which cannot rise for ever.
@@ -129,14 +128,21 @@ pub(crate) fn commit(store: &Arc<Store>, saves: Vec<Finished>) -> Vec<Result<(),
         }
         let changes = checked.iter().map(|(_, written, over)| written.change(*over));
         let outcomes = store.record(changes, |state, entry| state.apply(entry));
+        // The journal could not be renewed. They go round again once, when it has had room made.
+        let makes_room = turn.is_none() && outcomes.contains(&Err(Refusal::Full));
+        if makes_room {
+            turn = Some(reclaim::run_for_journal(store));
+        }
         for ((at, written, _), outcome) in checked.into_iter().zip(outcomes) {
             match outcome {
                 Ok(()) => accepted.push(written.key),
                 Err(Refusal::Gap) => waiting.push((at, written)),
+                Err(Refusal::Full) if makes_room => waiting.push((at, written)),
                 Err(refusal) => results[at] = Err(refusal),
             }
         }
     }
+    drop(turn);
     accepted.into_iter().for_each(|key| store.saved(key));
     store.tend_heap();
     results

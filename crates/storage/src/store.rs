@@ -10,6 +10,7 @@ use crate::{
     ledger::{Entry, Ledger, State},
     losses::Losses,
     merge,
+    reclaim::{self, Turns},
     table::Change,
 };
 use parking_lot::Mutex;
@@ -32,6 +33,7 @@ pub struct Store {
     pub heap: Arc<Heap>,
     pub ledger: Ledger,
     pub losses: Mutex<Losses>,
+    pub turns: Turns,
     journal_chore: Chore,
     heap_chore: Chore,
     to_merge: Mutex<BTreeSet<ThreadKey>>,
@@ -56,6 +58,7 @@ impl Store {
             heap,
             ledger,
             losses: Mutex::default(),
+            turns: Turns::default(),
             journal_chore: Chore::default(),
             heap_chore: Chore::default(),
             to_merge: Mutex::default(),
@@ -107,11 +110,14 @@ impl Store {
     }
 
     /// Applies a change that nobody waits for. If a crash loses it, it can be made again.
-    pub fn note(self: &Arc<Self>, change: Change) {
+    /// Says whether it was accepted.
+    pub fn note(self: &Arc<Self>, change: Change) -> bool {
         let entry = change.into();
-        if self.ledger.lock().apply(&entry).is_ok() {
+        let is_accepted = self.ledger.lock().apply(&entry).is_ok();
+        if is_accepted {
             self.tend_journal();
         }
+        is_accepted
     }
 
     /// Passes on the failure to read `piece`. If it is corrupt and still counts, so is the thread.
@@ -169,7 +175,10 @@ impl Store {
         // The ledger logs its failures, and keeps them for the callers whom they concern.
         self.journal_chore.poke(move || {
             let _ = store.ledger.sync(store.ledger.lock());
-            if store.ledger.renew().is_err() {
+            if let Err(refusal) = store.ledger.renew() {
+                if refusal == Refusal::Full {
+                    drop(reclaim::run_for_journal(&store));
+                }
                 store.heap.trim();
                 std::thread::sleep(crate::ledger::RETRY_AFTER);
             }
@@ -177,10 +186,10 @@ impl Store {
         });
     }
 
-    /// Waits until nobody is reading. False if the store is closing.
+    /// Waits until nobody is reading. False if the store is closing, or a write waits for room.
     fn await_lull(&self) -> bool {
         let is_busy = || self.last_read.lock().is_some_and(|when| when.elapsed() < READ_LULL);
-        while !self.heap_chore.is_stopped() {
+        while !self.heap_chore.is_stopped() && !self.turns.is_room_wanted() {
             if !is_busy() {
                 return true;
             }

@@ -82,6 +82,8 @@ pub enum Change {
     Advance(JobId, Basis),
     /// The segment takes the place of the start of the log's tail.
     Offload(ThreadKey, Segment),
+    /// Drops the kept checkpoint ahead of this save, which would keep the newest in its place.
+    DropKept(ThreadKey, Save),
 }
 
 impl Table {
@@ -128,6 +130,16 @@ impl Table {
             }
             Change::Offload(key, segment) => {
                 self.update(*key, retired, |held| held.offload(segment))
+            }
+            Change::DropKept(key, save) => {
+                self.admits(*key, save)?;
+                let stamp = |key| self.threads.get(&key).map(|held| held.chain.stamp);
+                let kept = kept_key(*key).and_then(stamp);
+                if kept.is_none() || kept == save.keep || stamp(*key) != save.keep {
+                    return Err(Refusal::Gap);
+                }
+                self.keep(*key, None, None, retired);
+                Ok(())
             }
             Change::Condemn(key) => self.update(*key, retired, |_| Ok(Some(Body::Corrupt))),
             // The directory would say that a kept checkpoint's key is of a thread that has gone.
@@ -285,6 +297,12 @@ impl Table {
             Body::Saved(image) => Some((*key, image)),
             _ => None,
         })
+    }
+
+    /// The thread's newest checkpoint and its kept one. No other has a layer of theirs.
+    pub fn images_of(&self, key: ThreadKey) -> impl Iterator<Item = (ThreadKey, &Image)> {
+        let keys = [key].into_iter().chain(kept_key(key));
+        keys.filter_map(|key| Some((key, self.image(key).ok()??.2)))
     }
 
     /// Keeps the checkpoint `stamp` and no other. `before` is it, if a save has just replaced it.

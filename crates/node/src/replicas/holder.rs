@@ -9,9 +9,10 @@ use crate::replicas::access::{self, Name};
 use crate::replicas::disk_watch::DiskWatch;
 use crate::transfers::streams::{Committed, Deposit, Head};
 use bytes::Bytes;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_model::{Epoch, NodeId, PageSet, ThreadKey};
-use tidewater_protocol::chain::{Append, Refusal, Stamp};
+use tidewater_protocol::chain::{Append, Refusal, Save, Stamp};
 use tidewater_protocol::entry::Holder;
 use tidewater_protocol::lineage::Position;
 use tidewater_protocol::wire::peer::Reply;
@@ -127,6 +128,8 @@ pub struct Intake {
     open: Option<(ThreadKey, Result<Saving, Refusal>)>,
     finished: Vec<(ThreadKey, Finished)>,
     refused: Committed,
+    /// Those that keep a checkpoint.
+    keeping: BTreeMap<ThreadKey, Save>,
     seen: Position,
 }
 
@@ -137,6 +140,7 @@ impl Intake {
             open: None,
             finished: Vec::new(),
             refused: Vec::new(),
+            keeping: BTreeMap::new(),
             seen: Position::default(),
         }
     }
@@ -145,7 +149,10 @@ impl Intake {
     pub fn take(&mut self, deposit: &Deposit, bytes: &[u8]) {
         let node = self.node.clone();
         node.disk.time(|| match deposit {
-            Deposit::Begin(key, save) => self.open = Some((*key, node.chains.begin(*key, *save))),
+            Deposit::Begin(key, save) => {
+                self.keeping.extend(save.keep.map(|_| (*key, *save)));
+                self.open = Some((*key, node.chains.begin(*key, *save)));
+            }
             Deposit::Pages(pages) => self.write(|saving| saving.write(pages, bytes)),
             Deposit::Part(part) => self.write(|saving| saving.write_record(part)),
             Deposit::Finish { record, present, log_from } => match self.open.take() {
@@ -181,6 +188,14 @@ impl Intake {
         }
         let committed = keys.into_iter().zip(answers).chain(self.refused);
         let mut committed = Committed::from_iter(committed);
+        for (key, answer) in committed.iter_mut().filter(|it| it.1 == Err(Refusal::Full)) {
+            if let Some(save) = self.keeping.get(key)
+                && access::allow(node, sender, &[*key]) == [true]
+                && node.chains.drop_outdated_kept(*key, *save)
+            {
+                *answer = Err(Refusal::Disk("an outdated checkpoint had taken its space".into()));
+            }
+        }
         make_room_if_refused(node, committed.iter_mut().map(|(_, answer)| answer));
         committed
     }

@@ -3,8 +3,10 @@
 //! Each test runs itself again in a private mount namespace, on a filesystem of 12 MiB.
 
 use crate::kit::*;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{env, fs, io::Write, path::Path, process::Command};
-use tidewater_protocol::chain::Refusal;
+use tidewater_model::Epoch;
+use tidewater_protocol::chain::{Refusal, Save};
 use tidewater_storage::Chains;
 
 const SMALL_DISK: &str = "TIDEWATER_TEST_SMALL_DISK";
@@ -85,5 +87,63 @@ fn a_disk_that_checkpoints_have_filled_can_be_emptied() {
         chains.forget_job(JOB);
         eventually("there is room", || Memory::of(1500).save(&chains, KEY).is_ok());
         Memory::of(1500).check(&chains, KEY).unwrap();
+    });
+}
+
+/// The journal leaves under 10 MiB, which is room for two such threads and most of a third.
+const THREAD_PAGES: u64 = 880;
+
+#[test]
+fn pages_that_no_checkpoint_needs_give_way_however_they_are_scattered() {
+    on_a_small_disk(|disk| {
+        let mut random = SmallRng::seed_from_u64(1);
+        let mut chains = Chains::open(disk).unwrap();
+        let mut threads = [0, 1].map(|id| (key(id), Memory::of(THREAD_PAGES)));
+        threads.iter().for_each(|(key, memory)| memory.save(&chains, *key).unwrap());
+        for round in 0..30 {
+            for (key, memory) in &mut threads {
+                let part = [0.49, 0.1, 0.3][round % 3];
+                *memory = memory.rewritten((0..THREAD_PAGES).filter(|_| random.random_bool(part)));
+                memory.save(&chains, *key).unwrap();
+            }
+            if round % 7 == 0 {
+                drop(chains);
+                chains = Chains::open(disk).unwrap();
+            }
+            threads.iter().for_each(|(key, memory)| memory.check(&chains, *key).unwrap());
+        }
+    });
+}
+
+#[test]
+fn pages_that_a_reader_or_a_kept_checkpoint_needs_do_not_give_way() {
+    on_a_small_disk(|disk| {
+        let chains = Chains::open(disk).unwrap();
+        let first = Memory::of(THREAD_PAGES / 2);
+        let second = first.rewritten(0..THREAD_PAGES / 5);
+        [KEY, key(1)].into_iter().for_each(|key| first.save(&chains, key).unwrap());
+        let written = second.write_keeping(&chains, KEY, 1, Some(stamp(1))).unwrap();
+        chains.commit(vec![written]).remove(0).unwrap();
+        let reader = chains.open_checkpoint(key(1)).unwrap().unwrap();
+        second.save(&chains, key(1)).unwrap();
+        assert_eq!(Memory::of(3 * THREAD_PAGES).save(&chains, key(2)), Err(Refusal::Full));
+
+        let mut bytes = vec![0; first.present().bytes() as usize];
+        reader.read(&first.present(), &mut bytes).unwrap();
+        assert!(bytes == first.bytes(&first.present()));
+        chains.revert(vec![(KEY, Epoch(EPOCH.0 + 2), Some(stamp(1)))]).remove(0).unwrap();
+        first.check(&chains, KEY).unwrap();
+    });
+}
+
+#[test]
+fn a_save_that_writes_its_pages_again_and_again_needs_room_for_them_once() {
+    on_a_small_disk(|disk| {
+        let (chains, memory) = (Chains::open(disk).unwrap(), Memory::of(THREAD_PAGES));
+        let save = Save { epoch: EPOCH, stamp: stamp(1), base: None, log_from: 0, keep: None };
+        let (mut saving, present) = (chains.begin(KEY, save).unwrap(), memory.present());
+        (0..6).for_each(|_| saving.write(&present, &memory.bytes(&present)).unwrap());
+        chains.commit(vec![saving.finish(memory.record(), present, 0)]).remove(0).unwrap();
+        memory.check(&chains, KEY).unwrap();
     });
 }

@@ -2,7 +2,7 @@
 
 use crate::kit::{EPOCH, KEY, Memory, append, key, log, stamp};
 use tidewater_model::Epoch;
-use tidewater_protocol::chain::{Append, Stamp};
+use tidewater_protocol::chain::{Append, Save, Stamp};
 use tidewater_storage::Chains;
 
 fn save(chains: &Chains, memory: &Memory, base: u64, keep: u64) {
@@ -48,4 +48,22 @@ fn a_log_from_birth_is_kept_though_a_save_came_before_it() {
     let birth = Stamp { lineage: EPOCH, number: 0 };
     let chain = chains.revert(vec![(KEY, Epoch(EPOCH.0 + 2), Some(birth))]).remove(0).unwrap();
     assert_eq!((chain.stamp, chains.read_log(KEY, &chain)), (birth, Some(b"first".into())));
+}
+
+#[test]
+fn a_kept_checkpoint_is_dropped_early_only_for_a_save_that_keeps_the_newest() {
+    let dir = tempfile::tempdir().unwrap();
+    let chains = Chains::open(dir.path()).unwrap();
+    let newer = Memory::of(4).rewritten(0..2);
+    save(&chains, &Memory::of(4), 0, 0);
+    save(&chains, &newer, 1, 1);
+    let next = Save { epoch: EPOCH, stamp: stamp(3), base: None, log_from: 0, keep: None };
+    let is_dropped =
+        |keep| chains.drop_outdated_kept(KEY, Save { keep: Some(stamp(keep)), ..next });
+    assert_eq!([1, 0, 2, 2].map(is_dropped), [false, false, true, false]);
+
+    drop(chains);
+    let chains = Chains::open(dir.path()).unwrap();
+    chains.revert(vec![(KEY, EPOCH, Some(stamp(2)))]).remove(0).unwrap();
+    newer.check(&chains, KEY).unwrap();
 }
