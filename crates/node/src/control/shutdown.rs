@@ -154,7 +154,7 @@ impl Session {
             let is_arriving = matches!(thread.custody.phase(), Phase::Arriving { .. });
             if (is_saved == Some(false) || is_arriving) && saving.obstacle(&self.roster).is_none() {
                 is_any = true;
-                is_writing |= duty.is_some() && !saving.is_stuck;
+                is_writing |= duty.is_some() && !saving.is_retry_in_doubt();
             }
         }
         Unsaved { is_any, is_writing }

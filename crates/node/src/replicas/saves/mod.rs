@@ -49,6 +49,8 @@ const BATCH_BYTES: u64 = 32 << 20;
 const LOOK_AHEAD: usize = 256;
 const LONG_WAIT: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(100);
+/// A write to holders that are gone, or that refuse it, has failed by then.
+const QUICK_FAILURE: Duration = Duration::from_millis(500);
 /// How long a holder that has failed us is passed over, though the controller thinks it well.
 const SHUNNED_FOR: Duration = Duration::from_secs(10);
 
@@ -91,6 +93,8 @@ pub struct Schedule {
     pub should_follow: bool,
     /// Its last write failed, or had nowhere to go.
     pub is_stuck: bool,
+    /// When its latest checkpoint was begun.
+    begun_at: Option<Instant>,
     /// The holders that have had no room for it since its last checkpoint.
     too_full: BTreeSet<NodeId>,
 }
@@ -147,6 +151,11 @@ impl Schedule {
 
     pub fn obstacle(&self, roster: &Roster) -> Option<Obstacle> {
         roster.obstacle(|node| !self.too_full.contains(&node))
+    }
+
+    /// Whether what is under way is probably one more of a run of writes that fail.
+    pub fn is_retry_in_doubt(&self) -> bool {
+        self.is_stuck && self.begun_at.is_none_or(|at| at.elapsed() < QUICK_FAILURE)
     }
 
     /// Whether it cannot be saved, and some disk has been too full for it.
@@ -363,6 +372,7 @@ impl Session {
             let mut save = thread.copy.keeper.begin_save(thread.custody.epoch(), &holders);
             save.base.take_if(|_| thread.copy.saving.in_full);
             thread.copy.saving.hurry = hurry.clone();
+            thread.copy.saving.begun_at = Some(Instant::now());
             thread.copy.suspension.on_save_begun();
             bytes += thread.copy.charge_bytes;
             if let Some(member) = thread.entry().member_in_cuts().cloned() {
