@@ -316,6 +316,7 @@ impl Session {
         let dropping = worker.dropping.entry(key.thread).or_default();
         dropping.unanswered += 1;
         dropping.charge_bytes += charge_bytes;
+        dropping.handed_bytes += worker.scales.handed_bytes.remove(&key.thread).unwrap_or(0);
         self.overhead.dropping_bytes += charge_bytes;
         self.command(key, Command::Drop);
     }

@@ -10,6 +10,9 @@
 //! Each worker is allowed far more for itself than it usually needs. A tenant has that allowance only
 //! once on a node, and nobody has it on a node that holds a quarter more than it declares. Nor may a tenant
 //! keep more than a quota of it, while the node is short of memory.
+//!
+//! A replay holds its log in its worker, and nobody is charged for that. So a worker is also allowed the logs that
+//! its node has handed it, and the records, which have what is left of an earlier replay.
 
 use crate::hosting::jobs::Hosted;
 use crate::session::Session;
@@ -17,7 +20,7 @@ use std::collections::BTreeMap;
 use std::mem::{replace, take};
 use std::time::{Duration, Instant};
 use tidewater_model::units::Size;
-use tidewater_model::{JobId, ThreadKey};
+use tidewater_model::{JobId, ThreadId, ThreadKey};
 use tidewater_protocol::wire::worker::PART_BYTES;
 use tidewater_worker::host::LEAST_CACHE_ROOM_BYTES;
 
@@ -36,6 +39,10 @@ const THREAD_BYTES: u64 = 256 << 10;
 const NEEDED_BYTES: u64 = 10 << 20;
 const BUFFER_BYTES: u64 = 2 << 20;
 const MOST_BUFFER_BYTES: u64 = 64 << 20;
+/// A log is in memory this often as it lands or is captured.
+const LOG_COPIES: u64 = 3;
+/// A tenant's workers together are allowed at most this part of the node for that.
+const LOGS_DIVISOR: u64 = 4;
 /// For what a faulty program writes to addresses that it has not mapped.
 const STRAY_BYTES: u64 = 1 << 20;
 /// Below this, a rough count of what the node keeps for a worker will do.
@@ -73,6 +80,11 @@ pub struct Scales {
     pub have_pages_come: bool,
     /// At least the output and log that the node keeps for its threads.
     pub backlog_bytes: u64,
+    /// The log and record that each thread came with, unless they are small.
+    pub handed_bytes: BTreeMap<ThreadId, u64>,
+    /// What it uses of its allowance for those, and how much surplus it would have without that.
+    log_allowance_bytes: u64,
+    bare_surplus_bytes: u64,
 }
 
 /// A thread's `Drop`s that the worker has yet to answer.
@@ -81,6 +93,7 @@ pub struct Dropping {
     pub unanswered: u32,
     /// The memory that it may hold until then.
     pub charge_bytes: u64,
+    pub handed_bytes: u64,
     waited: Duration,
 }
 
@@ -231,7 +244,9 @@ impl Session {
         let workers = self.jobs.values().filter_map(|hosted| hosted.worker.as_ref());
         let held_bytes: u64 = workers.map(|worker| worker.scales.footprint_bytes).sum();
         let declared_bytes = self.node.declared_memory_bytes;
-        let greediest = self.surpluses().map(|(hosted, bytes)| (bytes, hosted.job.id)).max();
+        let surplus =
+            |it: &Hosted| Some((it.worker.as_ref()?.scales.bare_surplus_bytes, it.job.id));
+        let greediest = self.jobs.values().filter_map(surplus).filter(|it| it.0 > 0).max();
         greediest.filter(|_| held_bytes > declared_bytes + declared_bytes / 4)
     }
 
@@ -245,6 +260,29 @@ impl Session {
             let greediest = own.iter().map(|(hosted, bytes)| (*bytes, hosted.job.id)).max();
             greediest.filter(|_| surplus_bytes > quota_bytes.saturating_add(WORKER_BYTES))
         })
+    }
+
+    /// The thread's worker is being given so much of its log or record.
+    pub fn note_handed(&mut self, key: ThreadKey, bytes: usize) {
+        if let Some(worker) = &mut self.hosted(key.job).worker
+            && LOG_COPIES * bytes as u64 > THREAD_BYTES / 2
+        {
+            *worker.scales.handed_bytes.entry(key.thread).or_default() += bytes as u64;
+        }
+    }
+
+    fn log_allowance_bytes(&self, job: JobId) -> u64 {
+        let Some(worker) = self.worker(job) else { return 0 };
+        let leaving = worker.dropping.values().map(|it| &it.handed_bytes);
+        let handed_bytes: u64 = worker.scales.handed_bytes.values().chain(leaving).sum();
+        if handed_bytes == 0 {
+            return 0;
+        }
+        let tenant = self.jobs[&job].job.tenant;
+        let others = self.jobs.values().filter(|it| it.job.tenant == tenant && it.job.id != job);
+        let others = others.filter_map(|it| Some(it.worker.as_ref()?.scales.log_allowance_bytes));
+        let most_bytes = self.node.declared_memory_bytes / LOGS_DIVISOR;
+        (LOG_COPIES * handed_bytes).min(most_bytes.saturating_sub(others.sum()))
     }
 
     pub fn weigh(&mut self, job: JobId, regardless: bool) {
@@ -275,9 +313,15 @@ impl Session {
             + scales.cached_bytes.min(LEAST_CACHE_ROOM_BYTES)
             + worker.process.kept_program_bytes();
         let held_bytes = footprint_bytes + scales.backlog_bytes;
-        scales.excess_bytes = held_bytes.saturating_sub(threads_bytes + WORKER_BYTES);
-        scales.surplus_bytes =
+        let allowed_bytes = self.log_allowance_bytes(job);
+        let scales = &mut self.hosted(job).worker.as_mut().expect("it was just seen").scales;
+        scales.excess_bytes =
+            held_bytes.saturating_sub(threads_bytes + WORKER_BYTES + allowed_bytes);
+        scales.bare_surplus_bytes =
             held_bytes.saturating_sub(threads_bytes + NEEDED_BYTES + buffer_bytes);
+        scales.surplus_bytes = scales.bare_surplus_bytes.saturating_sub(allowed_bytes);
+        // What it does not use is left for its tenant's other workers.
+        scales.log_allowance_bytes = allowed_bytes.min(scales.bare_surplus_bytes);
     }
 
     fn over_quota(&self, job: JobId) -> Option<String> {

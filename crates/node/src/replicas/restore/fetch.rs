@@ -91,6 +91,9 @@ pub(super) async fn consult(
         let decisions: Vec<_> =
             batch.iter().zip(&heard).map(|(patient, heard)| patient.decide(heard)).collect();
         if !decisions.contains(&Recovery::Wait) {
+            for at in (0..batch.len()).filter(|&at| decisions[at] == Recovery::Lost) {
+                tracing::error!(sought = ?batch[at], heard = ?heard[at], "no holder has a copy");
+            }
             return decisions;
         }
         let Some((id, reply)) = calls.next().await else { return decisions };
@@ -311,7 +314,10 @@ impl Plan {
     }
 
     fn send_part(&self, part: Bytes) {
-        self.patient.errand.post(|session, key| session.command(key, Command::Part(part)));
+        self.patient.errand.post(|session, key| {
+            session.note_handed(key, part.len());
+            session.command(key, Command::Part(part));
+        });
     }
 
     /// With `on_disk`, the pages have not been filled in, and are loaded from it later.
@@ -326,6 +332,7 @@ impl Plan {
                 missing = present.clone();
                 session.leave_unloaded(key, checkpoint.into(), present.clone());
             }
+            session.note_handed(key, record.len() + log.len());
             let (replay, stop) = (Some(log), session.thread(key).entry().stop_order());
             session.command(
                 key,

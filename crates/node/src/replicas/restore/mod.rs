@@ -183,6 +183,7 @@ impl Session {
 
     fn give_birth(&mut self, key: ThreadKey, history: History, replay: Option<Bytes>) {
         let entry = self.thread(key).entry().clone();
+        let log_bytes = replay.as_ref().map_or(0, Bytes::len);
         let birth = Command::Birth {
             epoch: entry.epoch,
             extents: entry.extents.clone(),
@@ -192,6 +193,7 @@ impl Session {
             stop: entry.stop_order(),
         };
         if self.enter_worker(key, entry.extents, birth) {
+            self.note_handed(key, log_bytes);
             self.begin_life(key, history);
         }
     }

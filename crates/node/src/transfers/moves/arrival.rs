@@ -215,6 +215,7 @@ impl Session {
             missing = missing.union(&pages);
             self.leave_unloaded(key, checkpoint, pages);
         }
+        self.note_handed(key, record.len());
         let (replay, stop, is_planned) = (None, None, effects.is_planned);
         self.command(
             key,

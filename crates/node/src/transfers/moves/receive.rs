@@ -234,7 +234,10 @@ impl Lane<'_> {
             self.receipts.send(Receipt::Refused(id, Some(why)));
             return Ok(());
         }
-        arriving.inflow.errand.post(|session, key| session.command(key, Command::Part(bytes)));
+        arriving.inflow.errand.post(|session, key| {
+            session.note_handed(key, bytes.len());
+            session.command(key, Command::Part(bytes));
+        });
         Ok(())
     }
 
