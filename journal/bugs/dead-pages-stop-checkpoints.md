@@ -21,6 +21,8 @@ Freeing in the background would answer "full" meanwhile, on which a job's end an
 **What failed.** The test of scattered writes was at first sized without the journal, which grows to 2 MiB. It then still had a save refused in one run of ten, on a busy host. Three races were closed on the way, by reading:
 a merge could take the room before the write was tried again, a renewal's copy of the table passed for a reader, and one trim passed over the slots that another held. What remained was the journal:
 the pages had fitted, and its renewal had not. A commit now makes room for that too, and 120 runs passed.
+On a busy host the coupled job then wedged once in three runs. By arithmetic, merges were at fault: a merge copies pages that the kept checkpoint still needs, so both copies are alive, and a retried save had no room.
+Such a merge now runs only if it leaves room for the whole heap again.
 
 **Cost.** None until a disk is full. Then the write waits while indexes are read and holes punched, and merges are put off until the next save. The journal has one more kind of change, which no earlier release reads.
 

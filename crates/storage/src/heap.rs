@@ -169,6 +169,14 @@ impl Heap {
         self.file.metadata().is_ok_and(|file| file.blocks() * 512 > used + slack)
     }
 
+    /// Whether, with so many more slots, the disk would still have room for the whole file again.
+    pub fn is_roomy_with(&self, slots: u64) -> bool {
+        let (Ok(disk), Ok(file)) = (rustix::fs::fstatvfs(&self.file), self.file.metadata()) else {
+            return false;
+        };
+        disk.f_bavail.saturating_mul(disk.f_frsize) >= file.blocks() * 512 + 2 * slots * PAGE_BYTES
+    }
+
     /// Returns free slots to the filesystem. Where it cannot take them, they are still reused.
     pub fn trim(&self) {
         let _turn = self.trimming.lock();

@@ -4,7 +4,7 @@
 //! Each page that is copied to save space frees at least a third of a page, so the cost of merging
 //! follows the bytes that changed. Layers that are merely too many are merged in tiers of like size.
 //!
-//! A merge needs room for its copies. Without that it takes only the layers that are nearly dead, and leaves
+//! A merge needs room for its copies. Without that it takes only the layers that are cheap to copy, and leaves
 //! the rest to [`crate::reclaim`].
 
 use crate::{
@@ -42,7 +42,7 @@ pub fn is_overdue(image: &Image) -> bool {
 pub fn run(store: &Arc<Store>, key: ThreadKey, go_on: impl Fn() -> bool) {
     let _turn = store.turns.merge();
     let go_on = || !store.turns.is_room_wanted() && go_on();
-    let outcome = [Reach::Due, Reach::NearlyDead, Reach::Dead]
+    let outcome = [Reach::Due, Reach::Cheap, Reach::Dead]
         .into_iter()
         .map(|reach| merge(store, key, reach, go_on))
         .find(|outcome| *outcome != Err(Refusal::Full));
@@ -60,7 +60,8 @@ pub fn drop_dead_layers(store: &Arc<Store>, key: ThreadKey) -> Result<(), Refusa
 #[derive(Clone, Copy, PartialEq)]
 enum Reach {
     Due,
-    NearlyDead,
+    /// Those that are nearly dead, or tiny.
+    Cheap,
     Dead,
 }
 
@@ -71,10 +72,10 @@ fn merge(
     go_on: impl Fn() -> bool,
 ) -> Result<(), Refusal> {
     let Some((stamp, _, image)) = store.image(key)? else { return Ok(()) };
-    let sizes = sizes(&image);
+    let (sizes, present_pages) = (sizes(&image), image.present_pages);
     let first = match reach {
-        Reach::Due => first_to_examine(&sizes, image.present_pages),
-        Reach::NearlyDead | Reach::Dead => Some(0),
+        Reach::Due => first_to_examine(&sizes, present_pages),
+        Reach::Cheap | Reach::Dead => Some(0),
     };
     let Some(first) = first else { return Ok(()) };
     let stack = Stack { store: store.clone(), key, image };
@@ -83,13 +84,24 @@ fn merge(
     places.iter().for_each(|place| live[place.layer] += 1);
     let victims = match reach {
         Reach::Due => choose_victims(&sizes, &live, first),
-        Reach::NearlyDead => (0..sizes.len()).filter(|&at| 16 * live[at] <= sizes[at]).collect(),
+        Reach::Cheap => {
+            let is_tiny = |at: usize| sizes.len() > MOST_LAYERS && 256 * live[at] <= present_pages;
+            (0..sizes.len()).filter(|&at| 16 * live[at] <= sizes[at] || is_tiny(at)).collect()
+        }
         Reach::Dead => (0..sizes.len()).filter(|&at| live[at] == 0).collect(),
     };
     if victims.is_empty() {
         return Ok(());
     }
     places.retain(|place| victims.contains(&place.layer));
+    // A kept checkpoint goes on needing the originals, and its job may need that room to replace it.
+    if reach == Reach::Due
+        && store.ledger.lock().table.images_of(key).count() > 1
+        && 16 * places.len() as u64 > present_pages
+        && !store.heap.is_roomy_with(places.len() as u64)
+    {
+        return Err(Refusal::Full);
+    }
 
     let mark = store.heap.mark();
     let mut writer = LayerWriter::for_merge(store, places.len() as u64 + 1);

@@ -147,3 +147,20 @@ fn a_save_that_writes_its_pages_again_and_again_needs_room_for_them_once() {
         memory.check(&chains, KEY).unwrap();
     });
 }
+
+#[test]
+fn merges_leave_a_coupled_rank_room_to_save_again_before_its_cut_commits() {
+    on_a_small_disk(|disk| {
+        let chains = Chains::open(disk).unwrap();
+        let mut memory = Memory::of(1350);
+        memory.save(&chains, KEY).unwrap();
+        for base in 1..4 {
+            memory = memory.rewritten(0..700);
+            let written = memory.write_keeping(&chains, KEY, base, Some(stamp(1))).unwrap();
+            chains.commit(vec![written]).remove(0).unwrap();
+            // A merge has time to take the room, if it would.
+            std::thread::sleep(std::time::Duration::from_millis(300));
+        }
+        memory.check(&chains, KEY).unwrap();
+    });
+}
