@@ -164,11 +164,23 @@ fn a_success_gives_up_only_on_the_output_of_a_child_that_is_lost() {
     let holders = vec![Holder { node: B.node, disk: 1, boot: 1 }];
     directory.apply(B, child, BORN, &Op::Hold { version: 0, holders });
     directory.apply(A, KEY, BORN, &exit(0));
-    directory.give_up_on_output(JOB);
+    directory.give_up_on_output(JOB, false);
     directory.end_session(B);
     assert_eq!(directory.take_changes().ended, []);
-    directory.give_up_on_output(JOB);
+    directory.give_up_on_output(JOB, false);
     assert_eq!(directory.take_changes().ended, [(JOB, Outcome::Succeeded)]);
+}
+
+#[test]
+fn whatever_the_outcome_only_a_person_gives_up_a_living_threads_output() {
+    for outcome in [Outcome::Cancelled, Outcome::Broken("it cannot go on".into())] {
+        let mut directory = directory(1);
+        directory.stop_job(JOB, outcome.clone());
+        directory.give_up_on_output(JOB, false);
+        assert_eq!(directory.take_changes().ended, []);
+        directory.give_up_on_output(JOB, true);
+        assert_eq!(directory.take_changes().ended, [(JOB, outcome)]);
+    }
 }
 
 #[test]
@@ -272,6 +284,27 @@ fn a_stopped_rank_of_a_coupled_job_commits_without_the_others() {
     directory.end_session(A);
     report(&mut directory, Report::Reached { round: 2, point: point(9) });
     assert_eq!(committed(&directory), Some(point(9)));
+}
+
+#[test]
+fn a_round_commits_no_point_whose_holders_could_have_been_dismissed() {
+    let on = |node| vec![Holder { node: NodeId(node), disk: 1, boot: 1 }];
+    let point = |holders| Point { log_end: 5, holders, ..Point::default() };
+    let answer = Op::Report(Report::Reached { round: 1, point: point(on(1)) });
+    let change = Op::Hold { version: 1, holders: on(2) };
+    for (ops, relied_on) in [([&answer, &change], on(1)), ([&change, &answer], Vec::new())] {
+        let mut directory = directory(2);
+        directory.couple_job(JOB);
+        let first =
+            [Op::Hold { version: 0, holders: on(1) }, Op::Report(Report::WantRound { after: 0 })];
+        first.iter().chain(ops).for_each(|op| directory.apply(A, KEY, BORN, op));
+        assert_eq!(directory.entry(KEY).unwrap().relied_on(), relied_on);
+        assert_eq!(directory.held_by(NodeId(1)).count(), relied_on.len());
+
+        let last = Op::Report(Report::Reached { round: 1, point: Point::default() });
+        directory.apply(A, ThreadKey { thread: ThreadId(1), ..KEY }, BORN, &last);
+        assert_eq!(directory.entry(KEY).unwrap().restored_from(), relied_on);
+    }
 }
 
 #[test]
