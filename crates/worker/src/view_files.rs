@@ -151,8 +151,15 @@ impl ViewFiles {
 
 /// Puts an input that is not its user's file into the view. If `path` ends in `/`, it stands for a folder.
 pub fn graft(view: &mut View, path: &str, bytes: u64, attributes: Attributes) {
-    let version =
-        Version { bytes, attributes, changed_ns: 0, inode: 0, links: 1, is_readable: true };
+    let version = Version {
+        bytes,
+        attributes,
+        changed_ns: 0,
+        inode: 0,
+        links: 1,
+        is_readable: true,
+        is_locked: false,
+    };
     match path.strip_suffix('/') {
         Some(folder) => {
             view.insert(folder, Entry::Folder(Attributes { mode: 0o755, ..attributes }))

@@ -83,13 +83,14 @@ impl Lister {
             return None;
         }
         let names = names.par_iter().with_min_len(NAMES_FOR_A_CORE);
-        let mut entries: BTreeMap<_, _> = names.filter_map(|it| self.read(it)).collect();
+        let access = self.access(folder);
+        let mut entries: BTreeMap<_, _> = names.filter_map(|it| self.read(it, access)).collect();
         if folder == Path::new("/") {
             KERNEL_FOLDERS.iter().for_each(|it| _ = entries.remove(&it[1..]));
         } else if is_scratch(folder) {
             entries.retain(|name, _| !name.starts_with(JAVAS_PROCESSES));
         }
-        Some(Folder { access: self.access(folder), entries })
+        Some(Folder { access, entries })
     }
 
     fn access(&self, folder: &Path) -> Access {
@@ -114,7 +115,7 @@ impl Lister {
     }
 
     /// `None` if it has gone meanwhile.
-    fn read(&self, found: &DirEntry) -> Option<(String, Entry)> {
+    fn read(&self, found: &DirEntry, in_folder: Access) -> Option<(String, Entry)> {
         if found.file_type().is_ok_and(|it| it.is_dir())
             && let Ok(name) = found.file_name().into_string()
             && let path = found.path()
@@ -125,7 +126,7 @@ impl Lister {
         }
         match (found.file_name().into_string(), found.metadata()) {
             (_, Err(error)) if error.kind() == std::io::ErrorKind::NotFound => None,
-            (Ok(name), Ok(about)) => Some((name, self.describe(&found.path(), &about))),
+            (Ok(name), Ok(about)) => Some((name, self.describe(&found.path(), &about, in_folder))),
             (Ok(name), Err(_)) => Some((name, Entry::Unusable)),
             (Err(name), _) => {
                 Some((name.as_encoded_bytes().escape_ascii().to_string(), Entry::Unusable))
@@ -136,19 +137,22 @@ impl Lister {
     /// What is at one path, without a listing of its folder.
     pub fn find(&self, path: &Path) -> Option<Entry> {
         match fs::symlink_metadata(path) {
-            Ok(about) => Some(self.describe(path, &about)),
+            Ok(about) => Some(self.describe(path, &about, Access::Enter)),
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
             Err(_) => Some(Entry::Unusable),
         }
     }
 
-    fn describe(&self, path: &Path, about: &Metadata) -> Entry {
+    fn describe(&self, path: &Path, about: &Metadata, in_folder: Access) -> Entry {
         if about.is_dir() {
             Entry::Folder(about.into())
         } else if about.is_file() {
             let bit = if about.uid() == self.user { 0o400 } else { 0o004 };
             let is_readable = about.mode() & bit != 0 || access(path, Right::READ_OK).is_ok();
-            Entry::File(Version { is_readable, ..about.into() })
+            let is_locked = in_folder == Access::Write
+                && about.uid() != self.user
+                && access(path, Right::WRITE_OK) == Err(rustix::io::Errno::ACCESS);
+            Entry::File(Version { is_readable, is_locked, ..about.into() })
         } else {
             let target =
                 fs::read_link(path).ok().and_then(|it| it.into_os_string().into_string().ok());

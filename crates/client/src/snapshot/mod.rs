@@ -218,7 +218,11 @@ impl Source for Snapshot {
 
     fn is_unchanged(&self, file: &Path, now: &Metadata) -> bool {
         let now = Version::from(now);
-        let is_it = |shown: &Entry| matches!(shown, Entry::File(then) if now == *then || relinks::differ_by_links(&now, then));
+        let is_it = |shown: &Entry| {
+            let &Entry::File(then) = shown else { return false };
+            let then = Version { is_locked: false, ..then };
+            now == then || relinks::differ_by_links(&now, &then)
+        };
         file.to_str().is_some_and(|path| match self.lookup(path) {
             // A job before this one has renamed it.
             Lookup::Unlisted(_) | Lookup::Unasked(_) => {

@@ -76,6 +76,8 @@ pub struct Version {
     pub links: u32,
     /// Whether its user may read it. [`Version::from`] takes that for granted.
     pub is_readable: bool,
+    /// It is somebody else's, and its user may not write it. [`Version::from`] does not look.
+    pub is_locked: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,6 +115,7 @@ impl From<&Metadata> for Version {
             inode,
             links: about.nlink() as u32,
             is_readable: true,
+            is_locked: false,
         }
     }
 }
@@ -121,7 +124,15 @@ impl Version {
     /// Of a file that an [earlier job](super::Earlier) has left. It is told by a negative time of change.
     pub fn earlier(bytes: u64, attributes: Attributes, ended_ns: i64) -> Self {
         let changed_ns = -ended_ns.max(1);
-        Self { bytes, attributes, changed_ns, inode: 0, links: 1, is_readable: true }
+        Self {
+            bytes,
+            attributes,
+            changed_ns,
+            inode: 0,
+            links: 1,
+            is_readable: true,
+            is_locked: false,
+        }
     }
 
     pub fn is_earlier(&self) -> bool {

@@ -230,6 +230,7 @@ impl Thread {
                     && let Some(view) = self.view() =>
             {
                 self.require_listing(&path)?;
+                self.check_mode_of_folder(&path)?;
                 if self.may_change(&path, view) { Ok(0) } else { fail(libc::EROFS) }
             }
             node @ (Node::Input(_) | Node::Written(_))

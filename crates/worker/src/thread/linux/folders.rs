@@ -300,6 +300,7 @@ impl Thread {
         let (path, tree) = (self.name_to_remove(path)?, flags & libc::AT_REMOVEDIR != 0);
         let node = self.find(&path)?;
         if matches!(node, Node::Folder(_)) == tree && !is_dot {
+            self.check_mode_above(&path)?;
             self.require_names(&path)?;
             if !tree || self.list(&path).is_empty() {
                 self.adopt(&path, fx)?;
@@ -374,6 +375,7 @@ impl Thread {
             }
             _ => self.check_can_name(&to, fx)?,
         }
+        [&from, &to].into_iter().try_for_each(|it| self.check_mode_above(it))?;
         self.adopt_all(&from, fx)?;
         self.adopt(&to, fx)?;
         let tree = &self.state.process.tree;
@@ -517,7 +519,11 @@ impl Thread {
             });
             return fail(libc::EROFS);
         }
-        match self.find(&tree::join(path, ".."))? {
+        let above = self.find(&tree::join(path, ".."))?;
+        if let Node::Folder(folder) = &above {
+            self.check_mode_of_folder(folder)?;
+        }
+        match above {
             Node::Folder(folder) if self.is_shipped_into_scratch(&folder) => {
                 self.notice("write", || {
                     format!("it cannot write {path}, since {folder} came with the job and is read-only: give a relative path")

@@ -13,8 +13,9 @@ use crate::view_files::is_viewed;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use syscalls::Sysno;
+use tidewater_model::Exit;
 use tidewater_model::api::STATUS_TIDEWATER_FAILED;
-use tidewater_model::{Exit, workspace::child};
+use tidewater_model::workspace::{child, split};
 use tidewater_protocol::chunks::CHUNK_BYTES;
 use tidewater_protocol::thread_io::Effects;
 
@@ -132,11 +133,12 @@ impl Thread {
 
     /// Whether its user could open the view's file for writing, and what is written could come back.
     pub(super) fn check_may_write(&mut self, id: usize) -> Outcome<()> {
-        let Some((view, (path, _))) = self.view().and_then(|it| Some((it, it.file(id)?))) else {
+        let Some((view, (path, version))) = self.view().and_then(|it| Some((it, it.file(id)?)))
+        else {
             return fail(libc::EACCES);
         };
         let is_protected = self.permissions(&Node::Input(id)).is_some_and(|it| it & 0o200 == 0);
-        if is_protected && !view.view.is_root {
+        if version.is_locked || is_protected && !view.view.is_root {
             fail(libc::EACCES)
         } else if self.may_change_name(path, view) {
             Ok(())
@@ -145,7 +147,23 @@ impl Thread {
         }
     }
 
-    /// The same as a question, which leaves no complaint behind.
+    /// Whether the folder's present mode lets names come and go in it.
+    /// The working folder's always does, since its results may be fetched somewhere else.
+    pub(super) fn check_mode_of_folder(&self, folder: &str) -> Outcome<()> {
+        let Some(view) = self.view() else { return Ok(()) };
+        let is_protected = !view.view.is_root
+            && folder != view.view.working_folder
+            && self.may_change(folder, view)
+            && self.permissions(&Node::Folder(folder.into())).is_some_and(|it| it & 0o200 == 0);
+        if is_protected { fail(libc::EACCES) } else { Ok(()) }
+    }
+
+    /// For a name that is about to come or go.
+    pub(super) fn check_mode_above(&self, path: &str) -> Outcome<()> {
+        split(path).map_or(Ok(()), |(folder, _)| self.check_mode_of_folder(folder))
+    }
+
+    /// [`Self::check_may_write`] as a question, which leaves no complaint behind.
     pub(super) fn may_write(&mut self, id: usize) -> bool {
         let refused = self.state.process.tree.last_refused.take();
         let outcome = self.check_may_write(id);

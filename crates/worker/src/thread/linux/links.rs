@@ -108,6 +108,7 @@ impl Thread {
         let (one, other) = self.names_to_move(one, other, libc::RENAME_EXCHANGE)?;
         for (path, second) in [(&one, &other), (&other, &one)] {
             self.find(path)?;
+            self.check_mode_above(path)?;
             self.record_files_in(path, fx)?;
             self.adopt_all(path, fx)?;
             if !self.state.process.tree.made.contains_key(path) {

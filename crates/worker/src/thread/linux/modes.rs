@@ -1,4 +1,4 @@
-//! The permissions of the files and folders that a thread makes. They are shown and delivered, but refuse it nothing.
+//! The permissions of the files and folders that a thread makes. They are shown and delivered, but only a folder's refuse it anything, and only with a view.
 
 use super::tree::{self, Node, delivered_name};
 use crate::thread::{Outcome, Thread, ready};
