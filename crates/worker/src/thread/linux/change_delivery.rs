@@ -29,6 +29,10 @@ pub(super) struct Changes {
     first_paths: BTreeMap<u64, String>,
     /// Of each written file that has several, as far as they have been handed over.
     first_names: BTreeMap<u64, String>,
+    /// By each written file that began with the bytes of one of the view's, the path of that.
+    originals: BTreeMap<u64, String>,
+    /// One name of each of the view's files that has none left outside scratch. It is filled as the delivery begins.
+    only_copies: Option<BTreeSet<String>>,
 }
 
 /// A remote input is in the view, but not on its user's machine.
@@ -61,6 +65,11 @@ impl Thread {
 
     fn was_empty(&self, path: &str) -> bool {
         matches!(self.base(path), Some(Base::File(version)) if version.bytes == 0)
+    }
+
+    pub(super) fn note_original(&mut self, file: u64, id: usize) {
+        let path = self.view().and_then(|it| it.file(id)).map(|it| (file, it.0.into()));
+        self.changes().originals.extend(path);
     }
 
     pub(super) fn note_rewriting(&mut self, file: u64) {
@@ -142,6 +151,9 @@ impl Thread {
 
     /// Must come before any name is handed over.
     pub(super) fn hand_over_removals(&mut self, fx: &mut Effects) -> Outcome<()> {
+        if self.view().is_some() && self.changes().only_copies.is_none() {
+            self.changes().only_copies = Some(self.find_only_copies());
+        }
         self.hand_over_folder_times(fx)?;
         while self.view().is_some()
             && let Some(path) = self.state.process.tree.hidden.first().cloned()
@@ -157,6 +169,37 @@ impl Thread {
             self.state.process.tree.hidden.pop_first();
         }
         Ok(())
+    }
+
+    fn find_only_copies(&self) -> BTreeSet<String> {
+        let tree = &self.state.process.tree;
+        let users = tree.made.iter().filter(|(_, node)| match node {
+            Node::Written(file) => tree.layer.changes.originals.contains_key(file),
+            other => matches!(other, Node::Input(_)),
+        });
+        let (delivered, dropped): (Vec<_>, Vec<_>) =
+            users.partition(|it| delivered_name(it.0, &self.program.files.inputs).is_some());
+        let mut dropped = BTreeMap::from_iter(dropped.into_iter().map(|(path, node)| (node, path)));
+        delivered.into_iter().for_each(|(_, node)| _ = dropped.remove(node));
+        dropped.into_values().cloned().collect()
+    }
+
+    /// The user's only copy of a file is no scratch, wherever it was moved. What the thread has written in it there is,
+    /// so it is then saved as its user had it, under a name that says so.
+    fn rescue(&self, path: &str, node: &Node) -> Option<(String, Change)> {
+        let tree = &self.state.process.tree;
+        tree.layer.changes.only_copies.as_ref()?.get(path)?;
+        let Node::Written(file) = node else {
+            return Some((path.into(), self.change(path, node)?));
+        };
+        let from = tree.layer.changes.originals.get(file)?.clone();
+        let Base::File(version) = self.base(&from)? else { return None };
+        let mut name = format!("{path}.original");
+        while tree.made.contains_key(&name) {
+            name.push('_');
+        }
+        let mode = version.attributes.mode as u16 & 0o777;
+        Some((name, Change::new(None, Edit::Kept { from, version }, mode, None)))
     }
 
     /// Of the folders below the working folder that have changed only in having names made or removed in them.
@@ -199,10 +242,12 @@ impl Thread {
             let path = path.clone();
             self.changes().first_names.entry(file).or_insert(path);
         }
-        if let Some((path, node)) = self.state.process.tree.made.first_key_value()
-            && let Some(change) = self.change(path, node)
-        {
-            self.hand_over(&path.clone(), change, fx)?;
+        if let Some((path, node)) = self.state.process.tree.made.first_key_value() {
+            if let Some((name, change)) = self.rescue(path, node) {
+                self.hand_over_as(name, change, fx)?;
+            } else if let Some(change) = self.change(path, node) {
+                self.hand_over(&path.clone(), change, fx)?;
+            }
         }
         self.changes().is_metadata_handed_over = false;
         Ok(())
@@ -259,11 +304,11 @@ impl Thread {
     }
 
     fn hand_over(&mut self, path: &str, change: Change, fx: &mut Effects) -> Outcome<()> {
-        // The user's only copy of a file is no scratch, wherever it was moved.
-        let is_only_copy = matches!(change.edit, Edit::Kept { .. })
-            && self.state.process.tree.made.get(path).is_some_and(|it| self.modes.names(it) == 1);
         let name = delivered_name(path, &self.program.files.inputs);
-        let Some(name) = name.or(is_only_copy.then(|| path.into())) else { return Ok(()) };
+        name.map_or(Ok(()), |name| self.hand_over_as(name, change, fx))
+    }
+
+    fn hand_over_as(&mut self, name: String, change: Change, fx: &mut Effects) -> Outcome<()> {
         let change = Change { is_interrupted: self.is_interrupted(), ..change };
         ready(self.io.try_write(&Stream::Change(name), &stored::encode(&change), fx)).map(drop)
     }

@@ -272,6 +272,7 @@ impl Thread {
         self.modes.replace(&old, &new);
         if kept_bytes > 0 {
             self.note_copy_for_ranks(&old, file);
+            self.note_original(file, id);
         }
         let identity = self.version_of(&old).and_then(|it| it.identity());
         self.state.process.tree.layer.written_links.extend(identity);
