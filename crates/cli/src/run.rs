@@ -143,7 +143,7 @@ impl Args {
             env: Vec::from_iter(BTreeMap::from_iter(self.env)),
             inputs: self.inputs,
             stdin_source: stdin::source(self.stdin.as_deref()),
-            workspace: Some(Workspace::current()?),
+            workspace: Some(Workspace::current()?.with_outputs(&self.destination.named()?)),
             remote_inputs,
             output: self.output,
             s3: None,

@@ -101,6 +101,11 @@ impl Destination {
         self.output_dir.as_deref().unwrap_or(".".as_ref())
     }
 
+    /// The real paths that the user has named for results.
+    pub fn named(&self) -> Result<Vec<PathBuf>> {
+        self.apply_in.iter().chain(&self.output_dir).map(|it| real_path(it)).collect()
+    }
+
     /// Catches a folder that can never be made, before a job is run for nothing. One that is only
     /// read-only passes, since the job may write no file.
     pub fn check(&self) -> Result<()> {

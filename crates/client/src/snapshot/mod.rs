@@ -41,13 +41,19 @@ const USUAL_UMASK: u16 = 0o022;
 pub struct Workspace {
     /// This process's current folder.
     pub(crate) folder: PathBuf,
+    outputs: Vec<String>,
 }
 
 impl Workspace {
     pub fn current() -> Result<Self, Error> {
         let folder = env::current_dir().map_err(Error::file("the current folder"))?;
         text(&folder)?;
-        Ok(Self { folder })
+        Ok(Self { folder, outputs: Vec::new() })
+    }
+
+    /// Names the real paths of files and folders in which results are awaited, so that none is dropped as scratch.
+    pub fn with_outputs(self, paths: &[PathBuf]) -> Self {
+        Self { outputs: paths.iter().filter_map(|it| Some(it.to_str()?.into())).collect(), ..self }
     }
 
     /// What attached runs of the launch's command have wanted here.
@@ -246,6 +252,7 @@ fn take_view(launch: &Launch, ahead: &Prefetch, lister: &Lister, folder: &str) -
         is_root: rustix::process::geteuid().is_root(),
         delivers_scratch: sent.filter_map(|it| it.parent()).any(listing::is_scratch),
         folders: lister.list_all(&ahead.listed),
+        outputs: launch.workspace.iter().flat_map(|it| it.outputs.clone()).collect(),
     };
     if is_real {
         let most = if launch.batch.attached { MOST_UNASKED_NAMES } else { MOST_DETACHED_NAMES };

@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use tidewater_model::api::Batch;
 
 fn snapshot_of(folder: &Path) -> Snapshot {
-    let workspace = Some(Workspace { folder: folder.canonicalize().unwrap() });
+    let workspace = Some(Workspace { folder: folder.canonicalize().unwrap(), outputs: Vec::new() });
     let batch = Batch { attached: true, ..Batch::default() };
     Snapshot::take(&Launch { workspace, batch, ..Launch::new("/bin/true") }).unwrap()
 }

@@ -33,6 +33,9 @@ pub struct View {
     pub delivers_scratch: bool,
     /// Those that are listed, beginning with `/`. Any other is listed when a thread first looks into it.
     pub folders: BTreeMap<String, Folder>,
+    /// The files and folders in which its user awaits results. They need not exist, and nothing in them is scratch.
+    #[serde(default)]
+    pub outputs: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

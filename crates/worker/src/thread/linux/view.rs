@@ -97,7 +97,8 @@ pub fn is_scratch(path: &str, inputs: &Inputs) -> bool {
         };
         let first = rest.split('/').next().unwrap_or(rest);
         let is_users = view.folders.get(*top).is_some_and(|it| it.entries.contains_key(first));
-        view.working_folder != *top && !view.delivers_scratch && !is_users
+        let is_awaited = || view.outputs.iter().any(|it| is_within(path, it));
+        view.working_folder != *top && !view.delivers_scratch && !is_users && !is_awaited()
     })
 }
 
