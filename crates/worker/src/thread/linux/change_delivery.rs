@@ -45,7 +45,15 @@ impl Thread {
         &mut self.state.process.tree.layer.changes
     }
 
-    /// The file has just been made or copied up, for a descriptor with `O_APPEND`.
+    /// The file has just been made, for a descriptor with `O_APPEND`.
+    pub(super) fn note_new_for_appending(&mut self, file: u64, path: &str) {
+        // A file that was removed and made again is a new one, however short the old one was.
+        if self.view().is_some_and(|it| it.entry(path).is_none()) {
+            self.note_appending(file, path);
+        }
+    }
+
+    /// The file has just been copied up, for a descriptor with `O_APPEND`.
     pub(super) fn note_appending(&mut self, file: u64, path: &str) {
         let tree = &self.state.process.tree;
         let (contents, at) = (&tree.contents, tree.contents[&file].len);
@@ -53,7 +61,6 @@ impl Thread {
         let gone =
             Vec::from_iter(tree.layer.changes.appended.keys().copied().filter(|it| !is_named(it)));
         gone.into_iter().for_each(|it| self.note_rewriting(it));
-        // A file that was removed and made again is a new one, however short the old one was.
         let has_old_bytes = at + self.bytes_before_tail(file) > 0;
         if self
             .view()

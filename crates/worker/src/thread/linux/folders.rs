@@ -134,7 +134,7 @@ impl Thread {
                 if let Node::Written(file) = node
                     && flags & (libc::O_APPEND | libc::O_TRUNC | libc::O_EXCL) == libc::O_APPEND
                 {
-                    self.note_appending(file, &path);
+                    self.note_new_for_appending(file, &path);
                 }
                 node
             }
