@@ -8,9 +8,10 @@
 //! withheld TIME FOLDER    the same, but the user was told that some changes were not applied
 //! superseded TIME PATH    a later job has changed it again
 //! done TIME PATH          it has had the job's change, so whatever else is there came afterwards
+//! left CTIME PATH         a fetch has left a file there, with this time of change, or 0 if that tells nothing
 //! ```
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -25,6 +26,7 @@ const SWEEP_EVERY: u64 = 256;
 const APPLIED: &str = "applied";
 const WITHHELD: &str = "withheld";
 const DONE: &str = "done";
+const LEFT: &str = "left";
 const SUPERSEDED: &str = "superseded";
 
 /// No other process applies the job while this is held.
@@ -56,6 +58,19 @@ impl FetchRecord {
         let fetches = Self::parse(&records)
             .filter(|it| [APPLIED, WITHHELD].contains(&it.0) && it.1 < before_ns);
         fetches.map(|it| it.2.into()).collect()
+    }
+
+    /// By their paths, the times of change with which the job's files were last left.
+    pub fn files_of(job: JobId) -> BTreeMap<PathBuf, i64> {
+        let records = path_of(job).and_then(|it| fs::read(it).ok()).unwrap_or_default();
+        Self::parse(&records).filter(|it| it.0 == LEFT).map(|it| (it.2.into(), it.1)).collect()
+    }
+
+    pub fn note_files(&mut self, files: &BTreeMap<&Path, i64>) -> io::Result<()> {
+        let record = |(path, ns): (&&Path, &i64)| {
+            [format!("{LEFT} {ns} ").as_bytes(), path.as_os_str().as_bytes(), &[0]].concat()
+        };
+        self.file.write_all(&Vec::from_iter(files.iter().flat_map(record)))
     }
 
     /// The folders that have had all of the job's changes.

@@ -29,16 +29,21 @@ pub(super) struct Ledger {
     is_everywhere: bool,
     /// The paths at which the job replaced or removed something.
     replaced: Vec<PathBuf>,
+    /// What was there as this fetch began, where another has left a file of the job's.
+    before: BTreeMap<PathBuf, Found>,
 }
 
 impl Ledger {
     /// Waits for any other fetch of the job, and takes out what must not be applied again.
     pub fn begin(&mut self, items: &mut Vec<Item>, roots: &mut Roots, disk: &Disk) {
         self.is_everywhere = items.iter().all(|it| roots.is_original(&it.path));
+        self.disown_edited(items, roots, disk);
         // Without it, a later job is shown this one's changes as they were delivered.
         let job = self.job.filter(|_| !roots.originals().is_empty());
         self.record = job.and_then(|job| FetchRecord::lock(job).ok());
         let Some(record) = &self.record else { return };
+        let left = job.into_iter().flat_map(|it| FetchRecord::files_of(it).into_keys());
+        self.before = left.map(|it| (it.clone(), disk.found(&it))).collect();
         let (superseded, applied) = (record.superseded(), record.applied());
         let done = record.done().into_iter().filter(|it| roots.is_original(it));
         roots.done = done.map(Into::into).collect();
@@ -51,6 +56,25 @@ impl Ledger {
             superseded.contains(path) || is_in(&self.skipped, path) || is_in_git(path)
         };
         items.retain(|it| !(roots.is_original(&it.path) && is_done(&it.path)));
+    }
+
+    /// A job knows an earlier one's file only by its size and time, which an edit may keep. So where that is not as a fetch
+    /// has left it, the change is made to begin from a version that no file has.
+    fn disown_edited(&self, items: &mut [Item], roots: &Roots, disk: &Disk) {
+        let ids = self.origin.earlier.iter().flat_map(|it| it.parse());
+        let all = Vec::from_iter(ids.map(FetchRecord::files_of));
+        for item in items.iter_mut().filter(|it| !it.is_append() && !it.is_only_stamped()) {
+            let mut left = all.iter().filter_map(|it| it.get(&item.path)).peekable();
+            if let Some(Base::File(then)) = &mut item.change.was
+                && then.is_earlier()
+                && left.peek().is_some()
+                && roots.is_original(&item.path)
+                && let Found::File(now) = disk.found(&item.path)
+                && !left.any(|&ns| ns == 0 || ns == now.changed_ns)
+            {
+                then.changed_ns = i64::MAX;
+            }
+        }
     }
 
     /// Whether an earlier fetch has left this path as the job did, so that whatever is there now came afterwards.
@@ -68,6 +92,13 @@ impl Ledger {
         let done =
             items.iter().filter(|it| roots.is_original(&it.path) && is_done(it, disk, places));
         let done = Vec::from_iter(done.map(|it| it.path.clone()));
+        let left = done.iter().filter_map(|path| match disk.found(path) {
+            found if self.before.get(path) == Some(&found) => None,
+            // A change to any of its other names moves that time too.
+            Found::File(it) => Some((&**path, if it.links > 1 { 0 } else { it.changed_ns })),
+            _ => None,
+        });
+        _ = self.record.as_mut().map(|it| it.note_files(&left.collect()));
         let replacing = items.iter().filter(|it| it.change.was.is_some());
         let replacing = replacing.filter(|it| !(it.is_folder() && it.is_only_stamped()));
         let replacing = replacing.filter(|it| roots.is_original(&it.path));
