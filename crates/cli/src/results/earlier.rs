@@ -20,8 +20,10 @@ pub(super) struct Ledger {
     pub origin: Origin,
     /// A job that it ran after was removed before its changes were applied here.
     pub lacks_earlier_changes: bool,
-    /// `None` unless all of the job is being fetched.
+    /// `None` unless what is being fetched has ended.
     job: Option<JobId>,
+    /// Only one task is being fetched. It heeds what was done for its array, but the other tasks may yet change the same paths.
+    is_task: bool,
     record: Option<FetchRecord>,
     /// The folders that are left as they are.
     skipped: BTreeSet<PathBuf>,
@@ -109,7 +111,8 @@ impl Ledger {
         let replacing = replacing.filter(|it| roots.is_original(&it.path));
         self.replaced = replacing.map(|it| it.path.clone()).collect();
         let folders = if self.is_everywhere { vec!["/".into()] } else { roots.originals() };
-        _ = self.record.take().map(|mut it| it.finish(&folders, &done, is_any_withheld));
+        let record = self.record.take().filter(|_| !self.is_task);
+        _ = record.map(|mut it| it.finish(&folders, &done, is_any_withheld));
     }
 }
 
@@ -227,7 +230,8 @@ impl Destination {
         is_own: bool,
         paths: &mut Vec<PathBuf>,
     ) -> Result<Applied> {
-        ledger.job = (job.task.is_none() && job.state.has_ended()).then_some(job.id);
+        (ledger.job, ledger.is_task) =
+            (job.state.has_ended().then_some(job.id), job.task.is_some());
         let applied = self.fetch_one(client, job, is_own, paths, &mut ledger)?;
         let earlier = ledger.origin.earlier.iter().filter(|_| !ledger.replaced.is_empty());
         for id in earlier.flat_map(|it| it.parse()) {
