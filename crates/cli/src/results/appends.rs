@@ -76,6 +76,17 @@ impl Ledger {
 
 impl Applier<'_> {
     pub(super) fn append(&mut self, path: &Path, parts: &[Put]) -> Result<()> {
+        let has_old_bytes = |it: &Put| matches!(it.item.change.edit, Edit::Appended { at: 1.. });
+        if parts.iter().any(has_old_bytes) && self.entry(path)?.found()? == Found::Absent {
+            // Its user has taken those away.
+            return parts.iter().try_for_each(|put| {
+                let put = Put { path: self.roots.beside(&put.path), ..put.clone() };
+                let mut draft = self.downloaded(&put)?;
+                let place = self.put_draft(&put, &mut draft, false)?;
+                self.done.notices.push(Notice::WholeCopy { path: path.into(), given: place });
+                Ok(())
+            });
+        }
         let job = self.roots.job.job;
         let opened = self.ledgers.as_ref().context("there is no HOME").and_then(|folder| {
             let journal = Journal::new(folder, path, job);

@@ -21,6 +21,7 @@ pub enum Notice {
     NotMoved { from: PathBuf, to: PathBuf },
     AppendedAfterOthers(PathBuf),
     OnlyTail(PathBuf),
+    WholeCopy { path: PathBuf, given: PathBuf },
     Torn { path: PathBuf, offset: u64 },
     NoLedger { path: PathBuf, why: String },
     NotApplied(PathBuf),
@@ -47,6 +48,7 @@ impl Notice {
             | Self::OnlyTail(_) => true,
             Self::InTheWay { seen: path, .. }
             | Self::ChangedSince(path)
+            | Self::WholeCopy { path, .. }
             | Self::LinkStays(path) => is_due(path),
             // Another folder then lacks a result.
             Self::NotMoved { from, .. } => is_due(from) || !roots.is_original(from),
@@ -92,6 +94,11 @@ impl Notice {
             Self::OnlyTail(path) => format!(
                 "{} has only what the job appended, since your file had changed before the job wanted it",
                 show(path)
+            ),
+            Self::WholeCopy { path, given } => format!(
+                "the job appended to {}, which is gone, so its whole copy is {}",
+                show(path),
+                show(given)
             ),
             Self::StillWanted(path) => {
                 format!(
