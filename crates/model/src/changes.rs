@@ -82,6 +82,12 @@ impl Change {
     pub fn new(was: Option<Base>, edit: Edit, mode: u16, modified_ns: Option<i64>) -> Self {
         Self { was, edit, mode, modified_ns, first_name: None, is_interrupted: false }
     }
+
+    /// Its mode, if it began from a file that had another.
+    pub fn new_mode(&self) -> Option<u16> {
+        let Some(Base::File(then)) = &self.was else { return None };
+        Some(self.mode).filter(|&it| u32::from(it) != then.attributes.mode & 0o777)
+    }
 }
 
 /// Where a job with a view was submitted. Its submitter says this, and no worker can change it.

@@ -1,6 +1,7 @@
 //! One thread's change to one path, and what may be found in its way.
 
 use super::ownership::Ownership;
+use std::collections::BTreeMap;
 use std::path::{Component, Path, PathBuf};
 use tidewater_model::api::OutputFile;
 use tidewater_model::changes::{Base, Change, Edit};
@@ -114,6 +115,18 @@ impl Item {
         match &self.change.edit {
             Edit::Kept { from, version } if self.path != *from => Some((from.as_ref(), *version)),
             _ => None,
+        }
+    }
+}
+
+/// A mode that one thread gave to a file holds for what others wrote in it, unless they set one too.
+pub fn share_modes(items: &mut [Item]) {
+    let stamped = items.iter().rev().filter(|it| !it.is_folder() && it.is_only_stamped());
+    let modes = stamped.filter_map(|it| Some((it.path.clone(), it.change.new_mode()?)));
+    let modes = BTreeMap::from_iter(modes);
+    for Item { path, change, .. } in items {
+        if matches!(change.edit, Edit::Written | Edit::Appended { .. }) {
+            change.mode = change.new_mode().or(modes.get(path).copied()).unwrap_or(change.mode);
         }
     }
 }

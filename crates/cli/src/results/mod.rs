@@ -158,6 +158,7 @@ impl Destination {
         let mut unapplied = silent_edits::disown(&mut items, ledger.origin.taken_ns, &roots, &disk);
         let about = (client, job, &ledger.origin);
         unapplied.extend(self.withhold(about, is_whole, &mut items, &mut roots, &disk)?);
+        item::share_modes(&mut items);
         let ledgers = tidewater_client::state_folder("appends");
         let dating = Dating::resume(ledgers.as_deref(), &roots, &disk);
         let mut plan = plan::plan(&items, &roots, &disk);

@@ -28,6 +28,7 @@ struct Offer {
     left: Left,
     /// It changed no more than a mode or a time.
     is_slight: bool,
+    new_mode: Option<u16>,
     /// Where its own bytes begin, if it appended.
     at: u64,
 }
@@ -69,7 +70,15 @@ impl Merged {
         }
         for (path, mut offers) in by_path {
             if offers.iter().any(|it| !it.is_slight) {
+                let mode = offers.iter().filter(|it| it.is_slight).find_map(|it| it.new_mode);
                 offers.retain(|it| !it.is_slight);
+                for offer in &mut offers {
+                    if let (Left::File(version, _), None, Some(mode)) =
+                        (&mut offer.left, offer.new_mode, mode)
+                    {
+                        version.attributes.mode = u32::from(mode) & 0o777;
+                    }
+                }
             }
             let (mut left, mut authors) = match self.left.remove(&path) {
                 Some((_, authors)) if authors.iter().all(|it| job.earlier.contains(it)) => {
@@ -158,7 +167,7 @@ impl Merged {
                 Left::File(version, bytes)
             }
         };
-        Offer { left, is_slight, at }
+        Offer { left, is_slight, new_mode: change.new_mode(), at }
     }
 }
 
@@ -211,7 +220,7 @@ fn state_of(left: &Left) -> Option<Base> {
 }
 
 /// Neither saw the other.
-fn join(first: Left, Offer { left: second, at, is_slight }: Offer) -> Left {
+fn join(first: Left, Offer { left: second, at, is_slight, .. }: Offer) -> Left {
     match (first, second) {
         (first, second) if first == second => first,
         (Left::File(one, bytes), Left::File(other, same))
