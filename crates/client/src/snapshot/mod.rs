@@ -169,13 +169,12 @@ impl Snapshot {
         Lookup::of(path, &listing, &|it| self.names.get(it).map(Option::as_ref))
     }
 
-    /// No file has such a version, so what has changed since the submission is neither sent, replaced nor removed.
     fn disown_if_changed(&self, entry: &mut Entry) {
         if let Entry::File(version) = entry
             && version.changed_ns > self.taken_ns
             && !relinks::is_only_linked_since(version, self.taken_ns)
         {
-            (version.inode, version.changed_ns, version.links) = (0, 0, 1);
+            *version = version.disowned();
         }
     }
 }

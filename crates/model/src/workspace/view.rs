@@ -138,6 +138,15 @@ impl Version {
         }
     }
 
+    /// Of a file that has changed since the submission. No file has such a version, so it is neither sent, replaced nor removed.
+    pub fn disowned(self) -> Self {
+        Self { inode: u64::MAX, changed_ns: 0, links: 1, ..self }
+    }
+
+    pub fn is_disowned(&self) -> bool {
+        *self == self.disowned()
+    }
+
     pub fn is_earlier(&self) -> bool {
         self.changed_ns < 0
     }

@@ -92,6 +92,12 @@ impl Thread {
         }
     }
 
+    /// Removing or dating a file that has changed since the submission does nothing, but its user must be told so.
+    fn disowned_base(&self, path: &str) -> Option<Base> {
+        let Entry::File(version) = self.view()?.entry(path)? else { return None };
+        version.is_disowned().then_some(Base::File(*version))
+    }
+
     /// The view's files at or below `from` are about to be named `to` as well. Those whose bytes must then be delivered
     /// are copied now, so that it is this call which waits, or is refused the storage, and not the exit.
     pub(super) fn copy_up_to_rename(
@@ -166,7 +172,7 @@ impl Thread {
             && let Some(path) = self.state.process.tree.hidden.first().cloned()
         {
             if let None | Some(Node::Object(_)) = self.state.process.tree.made.get(&path)
-                && let was @ Some(_) = self.base(&path)
+                && let was @ Some(_) = self.base(&path).or_else(|| self.disowned_base(&path))
             {
                 self.hand_over(&path, Change::new(was, Edit::Removed, 0, None), fx)?;
             }
@@ -261,7 +267,7 @@ impl Thread {
     }
 
     fn change(&self, path: &str, node: &Node) -> Option<Change> {
-        let (view, was) = (self.view()?, self.base(path));
+        let (view, mut was) = (self.view()?, self.base(path));
         let bits = if let Node::Folder(_) = node { 0o1777 } else { 0o777 };
         let mode = self.permissions(node).unwrap_or(0) as u16 & bits;
         let modified_ns = self.delivered_time_ns(node);
@@ -276,8 +282,10 @@ impl Thread {
                 let (from, &version) = view.file(*id)?;
                 let is_as_it_was = version.attributes.mode == u32::from(mode)
                     && modified_ns.is_none_or(|it| it == version.attributes.time_ns());
-                if from == path && is_as_it_was || !is_local(&version) {
+                if from == path && is_as_it_was {
                     return None;
+                } else if !is_local(&version) {
+                    was = Some(self.disowned_base(path).filter(|_| from == path)?);
                 }
                 Edit::Kept { from: from.into(), version }
             }
