@@ -20,25 +20,34 @@ pub(super) struct Ledger {
     pub origin: Origin,
     /// A job that it ran after was removed before its changes were applied here.
     pub lacks_earlier_changes: bool,
-    /// `None` unless all of the job is being fetched.
+    /// `None` unless what is being fetched has ended.
     job: Option<JobId>,
+    /// Only one task is being fetched. It heeds what was done for its array, but the other tasks may yet change the same paths.
+    is_task: bool,
     record: Option<FetchRecord>,
     /// The folders that are left as they are.
     skipped: BTreeSet<PathBuf>,
+    /// So are the paths that have had the job's change.
+    skips_done: bool,
     /// The job changes nothing but in the folders where it is being applied.
     is_everywhere: bool,
     /// The paths at which the job replaced or removed something.
     replaced: Vec<PathBuf>,
+    /// What was there as this fetch began, where another has left a file of the job's.
+    before: BTreeMap<PathBuf, Found>,
 }
 
 impl Ledger {
     /// Waits for any other fetch of the job, and takes out what must not be applied again.
     pub fn begin(&mut self, items: &mut Vec<Item>, roots: &mut Roots, disk: &Disk) {
         self.is_everywhere = items.iter().all(|it| roots.is_original(&it.path));
+        self.disown_edited(items, roots, disk);
         // Without it, a later job is shown this one's changes as they were delivered.
         let job = self.job.filter(|_| !roots.originals().is_empty());
         self.record = job.and_then(|job| FetchRecord::lock(job).ok());
         let Some(record) = &self.record else { return };
+        let left = job.into_iter().flat_map(|it| FetchRecord::files_of(it).into_keys());
+        self.before = left.map(|it| (it.clone(), disk.found(&it))).collect();
         let (superseded, applied) = (record.superseded(), record.applied());
         let done = record.done().into_iter().filter(|it| roots.is_original(it));
         roots.done = done.map(Into::into).collect();
@@ -48,9 +57,31 @@ impl Ledger {
             repositories::top_of(path).is_some_and(has_it)
         };
         let is_done = |path: &Path| {
-            superseded.contains(path) || is_in(&self.skipped, path) || is_in_git(path)
+            superseded.contains(path)
+                || is_in(&self.skipped, path)
+                || is_in_git(path)
+                || self.skips_done && roots.done.contains(path)
         };
         items.retain(|it| !(roots.is_original(&it.path) && is_done(&it.path)));
+    }
+
+    /// A job knows an earlier one's file only by its size and time, which an edit may keep. So where that is not as a fetch
+    /// has left it, the change is made to begin from a version that no file has.
+    fn disown_edited(&self, items: &mut [Item], roots: &Roots, disk: &Disk) {
+        let ids = self.origin.earlier.iter().flat_map(|it| it.parse());
+        let all = Vec::from_iter(ids.map(FetchRecord::files_of));
+        for item in items.iter_mut().filter(|it| !it.is_append() && !it.is_only_stamped()) {
+            let mut left = all.iter().filter_map(|it| it.get(&item.path)).peekable();
+            if let Some(Base::File(then)) = &mut item.change.was
+                && then.is_earlier()
+                && left.peek().is_some()
+                && roots.is_original(&item.path)
+                && let Found::File(now) = disk.found(&item.path)
+                && !left.any(|&ns| ns == 0 || ns == now.changed_ns)
+            {
+                then.changed_ns = i64::MAX;
+            }
+        }
     }
 
     /// Whether an earlier fetch has left this path as the job did, so that whatever is there now came afterwards.
@@ -68,12 +99,20 @@ impl Ledger {
         let done =
             items.iter().filter(|it| roots.is_original(&it.path) && is_done(it, disk, places));
         let done = Vec::from_iter(done.map(|it| it.path.clone()));
+        let left = done.iter().filter_map(|path| match disk.found(path) {
+            found if self.before.get(path) == Some(&found) => None,
+            // A change to any of its other names moves that time too.
+            Found::File(it) => Some((&**path, if it.links > 1 { 0 } else { it.changed_ns })),
+            _ => None,
+        });
+        _ = self.record.as_mut().map(|it| it.note_files(&left.collect()));
         let replacing = items.iter().filter(|it| it.change.was.is_some());
         let replacing = replacing.filter(|it| !(it.is_folder() && it.is_only_stamped()));
         let replacing = replacing.filter(|it| roots.is_original(&it.path));
         self.replaced = replacing.map(|it| it.path.clone()).collect();
         let folders = if self.is_everywhere { vec!["/".into()] } else { roots.originals() };
-        _ = self.record.take().map(|mut it| it.finish(&folders, &done, is_any_withheld));
+        let record = self.record.take().filter(|_| !self.is_task);
+        _ = record.map(|mut it| it.finish(&folders, &done, is_any_withheld));
     }
 }
 
@@ -116,12 +155,18 @@ impl Destination {
         if !origin.earlier.is_empty() && job.state.has_ended() && job.started_at.is_some() {
             let (roots, _) = self.survey(client, job, is_own)?;
             for id in origin.earlier.iter().filter(|_| !roots.originals().is_empty()) {
-                let skipped = FetchRecord::folders_of(id.parse()?, i64::MAX);
+                let mut skipped = FetchRecord::folders_of(id.parse()?, i64::MAX);
+                if self.overwrite {
+                    // What was withheld is tried again, unless this job was submitted on top of that.
+                    let settled = FetchRecord::settled_folders_of(id.parse()?, origin.taken_ns);
+                    skipped.retain(|it| settled.contains(it));
+                }
                 if roots.originals().iter().all(|it| is_in(&skipped, it)) {
                     continue;
                 } else if let Some(origin) = client.origin(id)? {
                     let ledger =
                         Ledger { origin, skipped, lacks_earlier_changes, ..Ledger::default() };
+                    let ledger = Ledger { skips_done: self.overwrite, ..ledger };
                     is_any_withheld |=
                         self.fetch_earlier(client, id, ledger, job, &roots, is_own)?;
                 } else {
@@ -168,7 +213,7 @@ impl Destination {
         let is_here = folder == real_path(self.dir())?;
         let apply_in = named.into_iter().filter(|it| *it != folder).collect();
         let output_dir = if is_here { self.output_dir.clone() } else { Some(folder) };
-        let there = Self { output_dir, apply_in, overwrite: false, partial: false };
+        let there = Self { output_dir, apply_in, overwrite: self.overwrite, partial: false };
         let mut paths = Vec::new();
         let applied = there.fetch_noting(client, &job, ledger, is_own, &mut paths)?;
         if !paths.is_empty() {
@@ -185,7 +230,8 @@ impl Destination {
         is_own: bool,
         paths: &mut Vec<PathBuf>,
     ) -> Result<Applied> {
-        ledger.job = (job.task.is_none() && job.state.has_ended()).then_some(job.id);
+        (ledger.job, ledger.is_task) =
+            (job.state.has_ended().then_some(job.id), job.task.is_some());
         let applied = self.fetch_one(client, job, is_own, paths, &mut ledger)?;
         let earlier = ledger.origin.earlier.iter().filter(|_| !ledger.replaced.is_empty());
         for id in earlier.flat_map(|it| it.parse()) {

@@ -33,6 +33,9 @@ pub struct View {
     pub delivers_scratch: bool,
     /// Those that are listed, beginning with `/`. Any other is listed when a thread first looks into it.
     pub folders: BTreeMap<String, Folder>,
+    /// The files and folders in which its user awaits results. They need not exist, and nothing in them is scratch.
+    #[serde(default)]
+    pub outputs: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +79,8 @@ pub struct Version {
     pub links: u32,
     /// Whether its user may read it. [`Version::from`] takes that for granted.
     pub is_readable: bool,
+    /// It is somebody else's, and its user may not write it. [`Version::from`] does not look.
+    pub is_locked: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,6 +118,7 @@ impl From<&Metadata> for Version {
             inode,
             links: about.nlink() as u32,
             is_readable: true,
+            is_locked: false,
         }
     }
 }
@@ -121,7 +127,24 @@ impl Version {
     /// Of a file that an [earlier job](super::Earlier) has left. It is told by a negative time of change.
     pub fn earlier(bytes: u64, attributes: Attributes, ended_ns: i64) -> Self {
         let changed_ns = -ended_ns.max(1);
-        Self { bytes, attributes, changed_ns, inode: 0, links: 1, is_readable: true }
+        Self {
+            bytes,
+            attributes,
+            changed_ns,
+            inode: 0,
+            links: 1,
+            is_readable: true,
+            is_locked: false,
+        }
+    }
+
+    /// Of a file that has changed since the submission. No file has such a version, so it is neither sent, replaced nor removed.
+    pub fn disowned(self) -> Self {
+        Self { inode: u64::MAX, changed_ns: 0, links: 1, ..self }
+    }
+
+    pub fn is_disowned(&self) -> bool {
+        *self == self.disowned()
     }
 
     pub fn is_earlier(&self) -> bool {

@@ -29,6 +29,10 @@ pub(super) struct Changes {
     first_paths: BTreeMap<u64, String>,
     /// Of each written file that has several, as far as they have been handed over.
     first_names: BTreeMap<u64, String>,
+    /// By each written file that began with the bytes of one of the view's, the path of that.
+    originals: BTreeMap<u64, String>,
+    /// One name of each of the view's files that has none left outside scratch. It is filled as the delivery begins.
+    only_copies: Option<BTreeSet<String>>,
 }
 
 /// A remote input is in the view, but not on its user's machine.
@@ -41,7 +45,15 @@ impl Thread {
         &mut self.state.process.tree.layer.changes
     }
 
-    /// The file has just been made or copied up, for a descriptor with `O_APPEND`.
+    /// The file has just been made, for a descriptor with `O_APPEND`.
+    pub(super) fn note_new_for_appending(&mut self, file: u64, path: &str) {
+        // A file that was removed and made again is a new one, however short the old one was.
+        if self.view().is_some_and(|it| it.entry(path).is_none()) {
+            self.note_appending(file, path);
+        }
+    }
+
+    /// The file has just been copied up, for a descriptor with `O_APPEND`.
     pub(super) fn note_appending(&mut self, file: u64, path: &str) {
         let tree = &self.state.process.tree;
         let (contents, at) = (&tree.contents, tree.contents[&file].len);
@@ -49,7 +61,6 @@ impl Thread {
         let gone =
             Vec::from_iter(tree.layer.changes.appended.keys().copied().filter(|it| !is_named(it)));
         gone.into_iter().for_each(|it| self.note_rewriting(it));
-        // A file that was removed and made again is a new one, however short the old one was.
         let has_old_bytes = at + self.bytes_before_tail(file) > 0;
         if self
             .view()
@@ -63,6 +74,11 @@ impl Thread {
         matches!(self.base(path), Some(Base::File(version)) if version.bytes == 0)
     }
 
+    pub(super) fn note_original(&mut self, file: u64, id: usize) {
+        let path = self.view().and_then(|it| it.file(id)).map(|it| (file, it.0.into()));
+        self.changes().originals.extend(path);
+    }
+
     pub(super) fn note_rewriting(&mut self, file: u64) {
         self.changes().appended.remove(&file);
     }
@@ -74,6 +90,12 @@ impl Thread {
             Entry::Link(target, _) => Some(Base::Link(target.clone())),
             Entry::Unusable => None,
         }
+    }
+
+    /// Removing or dating a file that has changed since the submission does nothing, but its user must be told so.
+    fn disowned_base(&self, path: &str) -> Option<Base> {
+        let Entry::File(version) = self.view()?.entry(path)? else { return None };
+        version.is_disowned().then_some(Base::File(*version))
     }
 
     /// The view's files at or below `from` are about to be named `to` as well. Those whose bytes must then be delivered
@@ -142,12 +164,15 @@ impl Thread {
 
     /// Must come before any name is handed over.
     pub(super) fn hand_over_removals(&mut self, fx: &mut Effects) -> Outcome<()> {
+        if self.view().is_some() && self.changes().only_copies.is_none() {
+            self.changes().only_copies = Some(self.find_only_copies());
+        }
         self.hand_over_folder_times(fx)?;
         while self.view().is_some()
             && let Some(path) = self.state.process.tree.hidden.first().cloned()
         {
             if let None | Some(Node::Object(_)) = self.state.process.tree.made.get(&path)
-                && let was @ Some(_) = self.base(&path)
+                && let was @ Some(_) = self.base(&path).or_else(|| self.disowned_base(&path))
             {
                 self.hand_over(&path, Change::new(was, Edit::Removed, 0, None), fx)?;
             }
@@ -157,6 +182,37 @@ impl Thread {
             self.state.process.tree.hidden.pop_first();
         }
         Ok(())
+    }
+
+    fn find_only_copies(&self) -> BTreeSet<String> {
+        let tree = &self.state.process.tree;
+        let users = tree.made.iter().filter(|(_, node)| match node {
+            Node::Written(file) => tree.layer.changes.originals.contains_key(file),
+            other => matches!(other, Node::Input(_)),
+        });
+        let (delivered, dropped): (Vec<_>, Vec<_>) =
+            users.partition(|it| delivered_name(it.0, &self.program.files.inputs).is_some());
+        let mut dropped = BTreeMap::from_iter(dropped.into_iter().map(|(path, node)| (node, path)));
+        delivered.into_iter().for_each(|(_, node)| _ = dropped.remove(node));
+        dropped.into_values().cloned().collect()
+    }
+
+    /// The user's only copy of a file is no scratch, wherever it was moved. What the thread has written in it there is,
+    /// so it is then saved as its user had it, under a name that says so.
+    fn rescue(&self, path: &str, node: &Node) -> Option<(String, Change)> {
+        let tree = &self.state.process.tree;
+        tree.layer.changes.only_copies.as_ref()?.get(path)?;
+        let Node::Written(file) = node else {
+            return Some((path.into(), self.change(path, node)?));
+        };
+        let from = tree.layer.changes.originals.get(file)?.clone();
+        let Base::File(version) = self.base(&from)? else { return None };
+        let mut name = format!("{path}.original");
+        while tree.made.contains_key(&name) {
+            name.push('_');
+        }
+        let mode = version.attributes.mode as u16 & 0o777;
+        Some((name, Change::new(None, Edit::Kept { from, version }, mode, None)))
     }
 
     /// Of the folders below the working folder that have changed only in having names made or removed in them.
@@ -199,17 +255,19 @@ impl Thread {
             let path = path.clone();
             self.changes().first_names.entry(file).or_insert(path);
         }
-        if let Some((path, node)) = self.state.process.tree.made.first_key_value()
-            && let Some(change) = self.change(path, node)
-        {
-            self.hand_over(&path.clone(), change, fx)?;
+        if let Some((path, node)) = self.state.process.tree.made.first_key_value() {
+            if let Some((name, change)) = self.rescue(path, node) {
+                self.hand_over_as(name, change, fx)?;
+            } else if let Some(change) = self.change(path, node) {
+                self.hand_over(&path.clone(), change, fx)?;
+            }
         }
         self.changes().is_metadata_handed_over = false;
         Ok(())
     }
 
     fn change(&self, path: &str, node: &Node) -> Option<Change> {
-        let (view, was) = (self.view()?, self.base(path));
+        let (view, mut was) = (self.view()?, self.base(path));
         let bits = if let Node::Folder(_) = node { 0o1777 } else { 0o777 };
         let mode = self.permissions(node).unwrap_or(0) as u16 & bits;
         let modified_ns = self.delivered_time_ns(node);
@@ -224,8 +282,10 @@ impl Thread {
                 let (from, &version) = view.file(*id)?;
                 let is_as_it_was = version.attributes.mode == u32::from(mode)
                     && modified_ns.is_none_or(|it| it == version.attributes.time_ns());
-                if from == path && is_as_it_was || !is_local(&version) {
+                if from == path && is_as_it_was {
                     return None;
+                } else if !is_local(&version) {
+                    was = Some(self.disowned_base(path).filter(|_| from == path)?);
                 }
                 Edit::Kept { from: from.into(), version }
             }
@@ -259,11 +319,11 @@ impl Thread {
     }
 
     fn hand_over(&mut self, path: &str, change: Change, fx: &mut Effects) -> Outcome<()> {
-        // The user's only copy of a file is no scratch, wherever it was moved.
-        let is_only_copy = matches!(change.edit, Edit::Kept { .. })
-            && self.state.process.tree.made.get(path).is_some_and(|it| self.modes.names(it) == 1);
         let name = delivered_name(path, &self.program.files.inputs);
-        let Some(name) = name.or(is_only_copy.then(|| path.into())) else { return Ok(()) };
+        name.map_or(Ok(()), |name| self.hand_over_as(name, change, fx))
+    }
+
+    fn hand_over_as(&mut self, name: String, change: Change, fx: &mut Effects) -> Outcome<()> {
         let change = Change { is_interrupted: self.is_interrupted(), ..change };
         ready(self.io.try_write(&Stream::Change(name), &stored::encode(&change), fx)).map(drop)
     }
