@@ -392,7 +392,7 @@ impl Thread {
         whence: i32,
         fx: &mut Effects,
     ) -> Outcome {
-        let node = self.usable_file(descriptor)?.node.clone();
+        let OpenFile { node, flags, .. } = self.usable_file(descriptor)?.clone();
         if self.is_event_source(&node) {
             return Ok(0);
         } else if self.is_pipe(&node) {
@@ -400,6 +400,11 @@ impl Thread {
         }
         if (offset, whence) == (0, libc::SEEK_SET) {
             self.renew_proc_file(&node, fx)?;
+        }
+        // `fopen` seeks to the end of each file that it opens to append, even if nothing is then written.
+        let only_appends = flags & libc::O_ACCMODE == libc::O_WRONLY && flags & libc::O_APPEND != 0;
+        if matches!(whence, libc::SEEK_END | libc::SEEK_DATA | libc::SEEK_HOLE) && !only_appends {
+            self.note_look_for_ranks(&node);
         }
         let (from, offset) = match whence {
             libc::SEEK_SET => (0, offset),

@@ -72,7 +72,14 @@ impl Thread {
             return self.duplicate(descriptor, 0, has(libc::O_CLOEXEC));
         }
         let truncates = has(libc::O_TRUNC) && (writes || self.behaves_as(Behaviour::V3));
-        let node = match self.follow(&path) {
+        let found = self.follow(&path);
+        // With `O_CREAT` alone, it does not learn whether the file was there.
+        if let Ok(node) = &found
+            && (!has(libc::O_CREAT) || has(libc::O_EXCL))
+        {
+            self.note_look_for_ranks(node);
+        }
+        let node = match found {
             Ok(_) if has(libc::O_CREAT | libc::O_EXCL) => {
                 if !self.state.process.tree.is_only_a_second_name(&path, &self.program.files.inputs)
                 {

@@ -1,8 +1,9 @@
 //! A call that waits keeps the open files that it began with, whatever becomes of their numbers.
+//! With `--cpus`, so does one that blocks with a part of its bytes written.
 //!
 //! Invariant: an open file lasts for as long as a number or such a call leads to it.
 
-use super::Args;
+use super::{Args, tree::Node};
 use crate::thread::{Outcome, Thread};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,7 +29,7 @@ fn descriptors_of(call: Sysno, [a, b, c, ..]: Args) -> Vec<u64> {
         Sysno::epoll_wait | Sysno::epoll_pwait | Sysno::epoll_pwait2 => vec![a],
         Sysno::flock | Sysno::fcntl | Sysno::vmsplice => vec![a],
         Sysno::sendfile => vec![a, b],
-        Sysno::splice => vec![a, c],
+        Sysno::splice | Sysno::copy_file_range => vec![a, c],
         _ => Vec::new(),
     }
 }
@@ -58,6 +59,12 @@ impl Thread {
             process.descriptors.key(number.into()).ok().as_ref() == Some(key)
         };
         !files.into_iter().flatten().all(is_open)
+    }
+
+    pub(super) fn is_held_by(&self, fibre: u32, node: &Node) -> bool {
+        let files = self.system.additions.held_files.0.get(&fibre);
+        let mut keys = files.into_iter().flat_map(BTreeMap::values);
+        keys.any(|&key| self.state.process.descriptors.by_key(key).node == *node)
     }
 
     /// Must come before each try at a call.

@@ -316,6 +316,10 @@ impl Thread {
                 self.hold_files(call, args);
                 return Err(Stop::Waits);
             }
+            Err(stop @ (Stop::Blocked | Stop::Missing(_))) if self.may_be_partly_written(call) => {
+                self.hold_files(call, args);
+                return Err(stop);
+            }
             Err(other) => return Err(other),
         };
         self.state

@@ -2,21 +2,23 @@
 //!
 //! Each rank has a logical (Lamport) clock, which ticks when it first changes such a file. Ahead of its next message on each stream it
 //! sends a *note* of that time, which the receiver's worker takes unseen. So a rank hears of every change that came before it by way of
-//! any chain of messages, and of none that came after it. A job in which no rank changes such a file sends no note.
+//! any chain of messages, through spawned threads too, and of none that came after it. A job in which no rank changes such a file sends no note.
 //!
 //! Invariant: all of this follows from the rank's calls and messages, so a replay repeats it.
 
-use super::tree::{Node, delivered_name};
+use super::tree::{self, Node, delivered_name};
 use crate::thread::{Outcome, Thread, ready};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_model::{ThreadId, workspace::Entry};
+use tidewater_model::{ThreadId, workspace::Entry, workspace::child};
 use tidewater_protocol::thread_io::{Effects, Envelope};
 use tidewater_protocol::wire::control::Stream;
 
 /// A note begins with so much of the job's seed, which no program knows.
 const MARK_BYTES: usize = 16;
 const NOTE_BYTES: usize = MARK_BYTES + size_of::<u64>();
+/// A thread may spawn without end, and a second note does no harm.
+const MOST_TOLD_SPAWNED: usize = 256;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Order {
@@ -25,7 +27,7 @@ pub(super) struct Order {
     heard: u64,
     /// The receivers and ports that have had a note of `now`.
     told: BTreeSet<(ThreadId, u64)>,
-    /// By each one's path in the view, when it was first changed.
+    /// By each one's path in the view, when it was first changed. A folder's `.` stands for its listing, which a removal changes.
     changes: BTreeMap<String, u64>,
     /// What had been heard when its bytes were last read, or given another name.
     reads: BTreeMap<String, u64>,
@@ -33,6 +35,8 @@ pub(super) struct Order {
     looks: BTreeMap<String, u64>,
     /// The paths of the files whose bytes the rank's own began with.
     copies: BTreeMap<u64, String>,
+    /// The view's names that may have gone since the last message. One that is back by the next changes no listing.
+    leaving: BTreeSet<String>,
 }
 
 impl Order {
@@ -42,6 +46,22 @@ impl Order {
             self.told.clear();
         }
     }
+
+    fn change(&mut self, path: String) {
+        if !self.changes.contains_key(&path) {
+            self.advance_to(self.now.saturating_add(1));
+            self.changes.insert(path, self.now);
+        }
+    }
+
+    fn count_as_told(&mut self, to: ThreadId, port: u64) {
+        // Ranks have the lowest ids.
+        let spawned = self.told.iter().rev().take_while(|it| it.0.rank().is_none());
+        if to.rank().is_none() && spawned.count() >= MOST_TOLD_SPAWNED {
+            self.told.retain(|it| it.0.rank().is_some());
+        }
+        self.told.insert((to, port));
+    }
 }
 
 impl Thread {
@@ -49,9 +69,13 @@ impl Thread {
         &mut self.state.process.tree.layer.order
     }
 
+    fn is_one_of_several_ranks(&self) -> bool {
+        self.io.ranks() > 1 && self.io.parent().is_none()
+    }
+
     /// The path in the view of what is at a node, or of what that is a copy of, if other ranks can change it.
     fn shared_path(&self, node: &Node) -> Option<String> {
-        let view = self.view().filter(|_| self.io.ranks() > 1 && self.io.parent().is_none())?;
+        let view = self.view().filter(|_| self.is_one_of_several_ranks())?;
         let path = match node {
             Node::Input(id) => view.file(*id)?.0,
             Node::Link { path, .. } if matches!(view.entry(path), Some(Entry::Link(..))) => {
@@ -65,12 +89,33 @@ impl Thread {
 
     /// The thread is about to write, replace, rename or remove what is at this node.
     pub(super) fn note_change_for_ranks(&mut self, node: &Node) {
-        if let Some(path) = self.shared_path(node)
-            && !self.order().changes.contains_key(&path)
+        if let Some(path) = self.shared_path(node) {
+            self.order().change(path);
+        }
+    }
+
+    /// The thread is about to replace, rename or remove this name.
+    pub(super) fn note_leaving_for_ranks(&mut self, path: &str) {
+        if self.is_one_of_several_ranks() && self.state.process.tree.hidden.contains(path) {
+            self.order().leaving.insert(path.into());
+        }
+    }
+
+    fn note_removals(&mut self) {
+        for path in std::mem::take(&mut self.order().leaving) {
+            if !self.state.process.tree.made.contains_key(&path) {
+                self.order().change(child(&tree::join(&path, ".."), "."));
+            }
+        }
+    }
+
+    pub(super) fn note_listing_for_ranks(&mut self, folder: &str) {
+        let heard = self.order().heard;
+        if heard > 0
+            && self.is_one_of_several_ranks()
+            && self.view().is_some_and(|view| self.may_change(folder, view))
         {
-            let order = self.order();
-            order.advance_to(order.now.saturating_add(1));
-            order.changes.insert(path, order.now);
+            self.order().reads.insert(child(folder, "."), heard);
         }
     }
 
@@ -112,18 +157,17 @@ impl Thread {
         port: u64,
         fx: &mut Effects,
     ) -> Outcome<()> {
+        if !self.order().leaving.is_empty() {
+            self.note_removals();
+        }
         let now = self.order().now;
-        if now == 0
-            || to.rank().is_none()
-            || to == self.io.me()
-            || self.order().told.contains(&(to, port))
-        {
+        if now == 0 || to == self.io.me() || self.order().told.contains(&(to, port)) {
             return Ok(());
         }
         let note = [&self.program.job.seed[..MARK_BYTES], &now.to_le_bytes()].concat();
         // The program's own message meets the same error.
         if ready(self.io.try_send(to, port, &note, fx))?.is_ok() {
-            self.order().told.insert((to, port));
+            self.order().count_as_told(to, port);
         }
         Ok(())
     }

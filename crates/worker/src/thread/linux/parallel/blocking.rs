@@ -36,6 +36,7 @@ impl Thread {
             Next::Exit(_) if self.has_lock(Lock::Files) => return false,
             _ => {}
         }
+        self.halt_others_if_ending();
         let activity = match self.take_parking() {
             Some((wanted, since)) => Activity::Parked(wanted, since),
             None => Activity::Blocked(self.wait_state()),
@@ -86,7 +87,10 @@ impl Thread {
                 self.take_turn_in_memory(fx)?;
             }
             self.begin_turn(fx)?;
-            if self.system.processes.running.life != Life::Living {
+            // A signal does not change how a process ends that has already died.
+            if self.system.processes.running.life != Life::Living
+                && !self.system.v4.parallel.endings.is_ending(number)
+            {
                 return Ok(());
             }
         }

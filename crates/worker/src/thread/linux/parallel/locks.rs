@@ -113,6 +113,12 @@ impl Thread {
         }
     }
 
+    /// Whether the call in hand, which has blocked, may have written a part of its bytes that other calls could have it write again.
+    pub(in crate::thread) fn may_be_partly_written(&self, call: Sysno) -> bool {
+        let copies = matches!(call, Sysno::sendfile | Sysno::splice | Sysno::copy_file_range);
+        self.has_lock(Lock::Output) || copies && self.has_lock(Lock::Files)
+    }
+
     /// Must come before each step.
     pub(in crate::thread) fn prepare_parallel_step(&mut self) -> Outcome<()> {
         self.parallel.is_held_up = true;
@@ -122,6 +128,7 @@ impl Thread {
         let number = self.state.process.fibres.running.number;
         // No fibre has this number. The one that was current last may be blocked, with its locks.
         self.parallel.caller = if matches!(self.state.next, Next::Switch) { !0 } else { number };
+        self.check_not_halted()?;
         self.stop_fibres_with_stale_views();
         let need = match self.state.next {
             Next::Syscall => self.need_of_call()?,
@@ -165,6 +172,12 @@ impl Thread {
         matches!(self.state.next, Next::Syscall).then(|| (call, args.map(|reg| registers[reg])))
     }
 
+    /// Whether the call that has the lock on files holds this one, and so may have copied bytes that it has yet to take.
+    fn is_being_copied(&self, node: &Node) -> bool {
+        let owner = self.system.v4.parallel.locks.owners[Lock::Files as usize];
+        owner.is_some_and(|fibre| self.is_held_by(fibre, node))
+    }
+
     /// A call that is not named here gets the lock on files.
     fn need_of_call(&mut self) -> Outcome<Need> {
         use Sysno::*;
@@ -184,7 +197,9 @@ impl Thread {
         let is_anonymous =
             d as i32 & (libc::MAP_ANONYMOUS | libc::MAP_SHARED) == libc::MAP_ANONYMOUS;
         Ok(match call {
+            _ if self.has_lock(Lock::Output) => Need::Nothing,
             _ if self.holds_a_closed_file() => Need::Files,
+            read | readv if node().is_some_and(|it| self.is_being_copied(it)) => Need::Files,
             futex | sched_yield | sched_getaffinity | sched_setaffinity | getcpu => Need::Nothing,
             gettid | getpid | getppid | getuid | geteuid | getgid | getegid => Need::Nothing,
             set_tid_address | set_robust_list | arch_prctl | prctl => Need::Nothing,

@@ -18,6 +18,7 @@
 //! [`Thread::recall_fibres`] the record is whole.
 
 mod blocking;
+mod endings;
 mod guards;
 mod locks;
 mod picking;
@@ -48,6 +49,7 @@ pub(super) struct Saved {
     /// By fibre.
     unfinished: BTreeMap<u32, blocking::Unfinished>,
     locks: locks::Locks,
+    endings: endings::Endings,
 }
 
 /// The part that a thread does without when it lands.
@@ -168,6 +170,7 @@ impl Thread {
         self.recall(|it| it.process == process);
         for fibre in self.state.process.fibres.all().filter(|it| it.task.process == process) {
             self.system.v4.parallel.unfinished.remove(&fibre.number);
+            self.system.v4.parallel.endings.forget(fibre.number);
         }
     }
 

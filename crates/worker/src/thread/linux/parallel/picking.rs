@@ -63,6 +63,7 @@ impl Thread {
             && (all_wait || self.is_grace_over())
         {
             self.recall_fibres();
+            self.system.v4.parallel.endings = Default::default();
             self.end_leftovers();
             return Ok(());
         } else if all_wait {
