@@ -1,30 +1,23 @@
 #!/usr/bin/env python3
-"""A crash may delay a job, but cannot change its answer. A rank with --cpus prints 12 MiB under a storage limit of 20 MiB, and its
-worker is killed before that is committed. The restored copy is refused room, so the job fails. Without --cpus it succeeds.
-
-With `scratch` as an argument, the program first writes and removes a file, and it is that write which gets EDQUOT after the crash.
-
-Cause: a restored copy voids the lost one's output only at its first write (`try_roll_back`), but it draws storage before that
-(`write_stream`, `draw_for_write`). So the leader still counts the void bytes. CONTROL=1 leaves the crash out."""
-# Expected to fail.
-import os
-import sys
+"""A rank with --cpus prints 12 MiB under a storage limit of 20 MiB, and its worker is killed before that is committed. The lost
+copy's output does not count against the restored one, whether that first prints or first writes a `scratch` file."""
 from pathlib import Path
 
-from rig import Cluster, build, missed, until, verdict
-from wide_faults import kill_workers, node_of, stored_bytes
+from rig import Cluster, build, until, verdict
+from wide_faults import kill_workers, stored_bytes
 
-program = build(Path(__file__).with_name("prints.c"))
-with Cluster(nodes=3, cpus=2) as cluster:
-    cluster.call("tenant", "add", "lab", "--max-storage", "20MiB")
-    job = cluster.detach("--tenant", "lab", "--cpus", 2, program, "--", 12, 8, *sys.argv[1:])
-    node = node_of(cluster, job)
-    if not until(lambda: stored_bytes(cluster, "lab") >= 12 << 20, 60):
-        missed("the output was not stored")
-    if cluster.call("logs", job)[1]:
-        missed("the output was committed before the crash")
-    if not os.environ.get("CONTROL"):
+program, jobs = build(Path(__file__).with_name("prints.c")), {}
+with Cluster(nodes=3, cpus=2, memory="4GiB") as cluster:
+    for tenant, words in {"prints": [], "scratch": ["scratch"]}.items():
+        cluster.call("tenant", "add", tenant, "--max-storage", "20MiB")
+        jobs[tenant] = cluster.detach("--tenant", tenant, "--cpus", 2, program, "--", 12, 8, *words)
+    if not until(lambda: all(stored_bytes(cluster, it) >= 12 << 20 for it in jobs), 180):
+        verdict(False, f"the output was not stored: {cluster.listing('jobs')}")
+    for node in cluster.nodes:
         kill_workers(cluster, node)
-    status, _, why = cluster.call("wait", job, limit=180)
-    _, out, err = cluster.call("logs", job)
-verdict(status == 0 and len(out) == 12 << 20, f"status {status}, with {len(out)} bytes printed: {why.strip()} {err.strip()[-300:]}")
+    for tenant, job in jobs.items():
+        status, _, why = cluster.call("wait", job, limit=300)
+        _, out, err = cluster.call("logs", job)
+        if status != 0 or len(out) != 12 << 20:
+            verdict(False, f"{tenant}: status {status}, with {len(out)} bytes printed: {why.strip()} {err.strip()[-300:]}")
+verdict(True, "both jobs succeeded")

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A crash repeats less than 10 s of a sleep (PROGRAMS.md, "Time and randomness"). A rank with --cpus that is killed 20 s into a
-sleep of 30 s sleeps all of it again.
+"""A crash repeats less than 10 s of a sleep (PROGRAMS.md, "Time and randomness"). A rank with --cpus that is killed 12 s into a
+sleep of 16 s sleeps all of it again.
 
 Cause: `secure_sleep` notes the clock in the log, which such a rank does not keep, and nothing asks for a checkpoint in its place.
 CONTROL=1 leaves --cpus out, and keeps the crash."""
@@ -17,7 +17,7 @@ with Cluster(nodes=3, cpus=2) as cluster:
     job = cluster.detach(*([] if os.environ.get("CONTROL") else ["--cpus", 2]), program)
     node = node_of(cluster, job)
     first_began = time.time()
-    time.sleep(20)
+    time.sleep(12)
     kill_workers(cluster, node)
     if cluster.call("wait", job, limit=180)[0] != 0:
         missed("the job did not succeed")

@@ -20,7 +20,7 @@ with Cluster(nodes=3, cpus=2) as cluster:
     status, _, err = cluster.call("suspend", job)
     if status != 0:
         missed(f"it was not suspended: {err}")
-    is_shown = until(lambda: len(cluster.call("logs", job)[1]) >= 3 << 20, 30)
+    is_shown = until(lambda: len(cluster.call("logs", job)[1]) >= 3 << 20, 10)
     cluster.call("cancel", "--force", job)
     shown = len(cluster.call("logs", job)[1])
-verdict(is_shown, f"it printed 4 MiB before its suspension's checkpoint; the log has {shown} bytes, 30 s and a `cancel --force` later")
+verdict(is_shown, f"it printed 4 MiB before its suspension's checkpoint; the log has {shown} bytes, 10 s and a `cancel --force` later")

@@ -204,6 +204,7 @@ impl Writer {
             }
             reach(Step::OutputCopied);
             let confirm = |state: &mut State| {
+                state.note_voided_output(job, open.voided.bytes);
                 state.spend_grants(take(&mut open.unconfirmed));
                 state.extend_output(job, segment, &writers)
             };

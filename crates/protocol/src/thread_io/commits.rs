@@ -18,7 +18,7 @@ use crate::recovery::lost_state;
 use crate::wire::control::{Mark, Stream};
 use crate::wire::worker::Event;
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{task::Poll, time::Duration};
 use tidewater_model::Epoch;
 
 /// How far each epoch shifts a restored copy's numbering.
@@ -33,6 +33,8 @@ pub struct Commits {
     captured: u64,
     safe: u64,
     committed: u64,
+    /// The offset after its newest [`Stream::Rollback`].
+    rolled_back: u64,
     has_uncaptured: bool,
     /// It was exiting when it was stopped, so its files are in its ordinary output.
     ends_itself: bool,
@@ -102,6 +104,7 @@ impl Commits {
         let start = output.end() - self.shift + shift;
         *output = Output::starting_at(Mark::at(start));
         output.write(&Stream::Rollback(self.captured), &[0], 0, now);
+        self.rolled_back = output.end();
         // A commit that this copy had yet to send may have passed for a repeat, if a lost copy's numbering was ahead.
         self.committed = 0;
         self.commit(output, now);
@@ -141,6 +144,22 @@ impl ThreadIo {
 
     pub(super) fn has_yet_to_roll_back(&self) -> bool {
         self.commits.as_ref().is_some_and(|it| it.stage == Stage::Restored)
+    }
+
+    /// Whether the store may still count a lost copy's output against the tenant.
+    pub(super) fn may_have_void_output(&self) -> bool {
+        let is_unheard =
+            |it: &Commits| it.stage == Stage::Open && !self.output.is_stored_to(it.rolled_back);
+        self.has_yet_to_roll_back() || self.commits.as_ref().is_some_and(is_unheard)
+    }
+
+    /// Must come before the leader is asked for storage.
+    pub fn try_void_lost_output(&mut self, fx: &mut Effects) -> Poll<()> {
+        if self.life.is_silent() || !self.may_have_void_output() {
+            return Poll::Ready(());
+        }
+        self.step(fx, Self::try_roll_back);
+        Poll::Pending
     }
 
     /// The mark also ends a record, so that none is ever committed in part.

@@ -464,7 +464,7 @@ impl ThreadIo {
                     }
                 }
                 (Command::Stored(mark), _) => {
-                    fx.wake |= io.output.is_full() || io.has_yet_to_roll_back();
+                    fx.wake |= io.output.is_full() || io.may_have_void_output();
                     io.output.stored(mark);
                 }
                 (

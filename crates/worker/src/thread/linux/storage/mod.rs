@@ -387,6 +387,7 @@ impl Thread {
                 answer.ok_or(Stop::Blocked)?.saturating_sub(printed_bytes)
             }
             None => {
+                ready(self.io.try_void_lost_output(fx))?;
                 let printed_bytes = self.bytes_to_print();
                 self.system.v4.storage.request = Some(Request { printed_bytes, answer: None });
                 let request = RoomRequest {
