@@ -29,7 +29,7 @@ With 30% of six cores taken in bursts by another program, the old judge failed `
 | `shares/coupled-job-never-returns-to-a-node` | -29% |
 | `shares/array-of-tasks-that-wait-is-starved` | -12% |
 
-So that bug is excused, by the part that was taken and up to 40%. By itself that would pass a cluster with one idle node of four, so the excuse holds only while each node's workers use half of what it had left. `shares/judge-catches-misses-on-a-busy-host.py` checks these bounds.
+So that bug is excused, by the part that was taken, and no miss of over 40%. By itself that would pass a cluster with one idle node of four, so the excuse holds only while each node's workers use half of what it had left. `shares/judge-catches-misses-on-a-busy-host.py` checks these bounds.
 
 The excuse grows from nothing with the part that was taken. A threshold of 5% was considered, but this machine's host takes 2 to 12%, and verdicts would have jumped there.
 
@@ -41,6 +41,12 @@ Nodes that offer all their cores are due just what those had left, so their case
 - `security/output-passes-storage` had 8 s to submit 40 jobs, after which the first ones printed and the rest were refused. They now wait behind a suspended job.
 - A listing that timed out was an empty one, and 147 places index one at once. Such a place now waits for the answer. Raising an error instead was dropped, since many cases poll through outages on purpose. So a case that only counts rows can still take a late listing for an empty one.
 - A case that is expected to fail may say that its trigger `missed`. A crash of the case still fails the run.
+- No step is stopped as hung before four times its saved time. `many-commands` needs that, since a case's limit is 600 s.
+
+## What an independent review left
+
+- The excuse asks only that time was taken from the step's cores, and not that a worker met the thief. With 30% taken, weights of 4 and 1 can pass at 2.3 to 1.
+- The campaigns' [excuse for restores](bugs/held-up-restore-costs-a-share.md) does not ask whose threads were missing, and the rest of a window is judged leniently if it is under 20 s.
 
 ## Past releases
 

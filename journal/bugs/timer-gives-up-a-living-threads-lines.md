@@ -16,7 +16,7 @@ Having nodes report a backlog was the other option. A report that is late, or ou
 
 **Test.** `record/stalled-sync-costs-an-ending-job-its-lines.py`, `connectors/flood-costs-another-job-its-last-lines.py`, and `a_silent_node_with_a_lease_is_waited_for_until_a_second_cancel`.
 `a_worker_that_will_not_stop_is_killed_so_one_cancel_ends_its_job` has the warden's part. The fuzzer of workers hung after one cancel, since output with a gap
-is never stored, so the hostile tests now clean up with two. The controller's own tests had relied on the timer, since their nodes never answer a stop, so they now cancel with `force`.
+is never stored, so it now cleans up with two, and a test that is expected to fail shows that hang. The controller's own tests had relied on the timer, since their nodes never answer a stop, so they now cancel with `force`.
 
 **Cost.** The job of a worker that does not answer ends after about 35 s, where it took 10. A second cancel is not stored, so a new leader needs another.
 A hostile worker can outlast `--time` with such output until a person ends it, as it already could by claiming files.

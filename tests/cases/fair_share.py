@@ -3,7 +3,7 @@
 The CPUs to share are the lesser of what the nodes offer and what their cores had left, and a thread is due at most what a core had left.
 
 One known bug is excused: nodes make up only some of the time that was taken (shares/taken-time-is-not-made-up.py).
-A tenant may be short for that by the part that was taken, up to MOST_EXCUSED, and only while no node stands idle."""
+A tenant may be short for that by the part that was taken as well, but by MOST_EXCUSED at most, and only while no node stands idle."""
 import contextlib
 import os
 import time
@@ -75,9 +75,10 @@ class Window:
         return abs(self.got[tenant] / self.owed()[tenant] - 1) <= LIMIT
 
     def is_excused(self, tenant: str) -> bool:
-        left, dues = max(self.left, 1 - MOST_EXCUSED), (self.owed()[tenant], self.due[tenant])
+        owed, due = self.owed()[tenant], self.due[tenant]
+        least = min((1 - LIMIT) * owed, max((1 - LIMIT) * self.left, 1 - MOST_EXCUSED) * due)
         is_any_idle = any(used < offer * self.left / 2 for offer, used in self.nodes)
-        return not is_any_idle and (1 - LIMIT) * min(dues[0], dues[1] * left) <= self.got[tenant] <= (1 + LIMIT) * max(dues)
+        return not is_any_idle and least <= self.got[tenant] <= (1 + LIMIT) * max(owed, due)
 
     def is_fair(self, tenant: str) -> bool:
         return self.is_kept(tenant) or self.is_excused(tenant)

@@ -26,4 +26,6 @@ with Cluster(nodes=8, heads=3, cpus=0.25, memory="512MiB") as cluster:
     if not until(lambda: all(it["ended_at"] for it in cluster.listing("jobs")), 90):
         cannot_tell("the jobs did not end")
     stored = next(it["storage_bytes"] for it in cluster.listing("tenant", "list") if it["name"] == "small")
+    if stored < 900 << 10:
+        cannot_tell("no job has printed")
     verdict(stored <= 2 << 20, f"the tenant stores {stored / (1 << 20):.1f} MiB under a limit of 2 MiB")

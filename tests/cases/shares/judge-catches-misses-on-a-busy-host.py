@@ -20,6 +20,6 @@ right = {
     "an idle node fails": not is_fair(2.25, 0.75, 0.7, used=(1, 1, 1, 0)),
     "what threads cannot use may go to others": is_fair(2.1, 1.9, 0.7, threads=3),
     "cores with little left owe little": is_fair(1.35, 0.45, 0.3),
-    "the excuse has a ceiling": not is_fair(1.5, 0.5, 0.5),
+    "the excuse has a ceiling": not is_fair(1.77, 0.59, 0.6),
 }
 verdict(all(right.values()), "; ".join(f"it is not so that {it}" for it in right if not right[it]) or "each verdict was right")

@@ -280,7 +280,20 @@ fn fuzz_no_conversation_with_a_worker_harms_its_node_or_the_controller() {
                 || scene.cluster.client().job(job).unwrap().state.has_ended()
                 || (!scene.workers(job).is_empty() && began.elapsed() > Duration::from_secs(2))
         });
+        // It takes a second cancel if the worker has sent output that can never be stored.
+        scene.cluster.client().begin_cancel(job, false).unwrap();
         scene.end(job);
     }
     scene.assert_unharmed();
+}
+
+#[test]
+#[ignore = "expected to fail"]
+fn known_issue_one_cancel_ends_a_worker_whose_output_has_a_gap() {
+    let scene = Scene::start();
+    let job = scene.speak(&events([output(1 << 40, Stream::Stdout, b"late\n".into())]), 1);
+    scene.cluster.lines(job, 2);
+    scene.cluster.client().begin_cancel(job, false).unwrap();
+    std::thread::sleep(Duration::from_secs(50));
+    assert!(scene.cluster.client().job(job).unwrap().state.has_ended());
 }

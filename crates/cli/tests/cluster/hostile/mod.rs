@@ -71,10 +71,8 @@ impl Scene {
         self.end(job);
     }
 
-    /// It takes a second cancel, since a worker may have sent output that can never be stored.
     #[track_caller]
     fn end(&self, job: JobId) {
-        self.cluster.client().begin_cancel(job, false).unwrap();
         self.cluster.client().cancel(job).unwrap();
         until("its workers are gone", || self.workers(job).is_empty());
     }
