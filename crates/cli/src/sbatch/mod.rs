@@ -5,10 +5,11 @@
 
 mod directives;
 mod values;
+mod words;
 
 use crate::show;
 use anyhow::{Context, Result, anyhow, ensure};
-use directives::{Directives, is_blank_or_comment};
+use directives::Directives;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::{collections::BTreeMap, env, fmt::Display, fs::File, io::Read};
@@ -124,8 +125,7 @@ impl Script<'_> {
 
     /// Its lines, without their comments.
     fn commands(&self) -> impl Iterator<Item = &str> {
-        let lines = self.text.lines().filter(|line| !is_blank_or_comment(line));
-        lines.flat_map(|line| line.split(" #").take(1))
+        self.text.lines().map(words::without_comment)
     }
 
     fn uses(&self, command: &str) -> bool {
@@ -135,12 +135,10 @@ impl Script<'_> {
 
     /// `sbatch` passes on all of its user's variables. Some may be secrets, so a job gets those that its script names.
     fn pass_named_variables(&mut self) {
-        let is_break = |it: char| !it.is_ascii_alphanumeric() && it != '_';
-        let names = (self.commands().flat_map(|line| line.split('$').skip(1)))
-            .filter_map(|it| it.trim_start_matches(['{', '#', '!']).split(is_break).next())
-            .filter(|name| !name.is_empty() && !OWN_VARIABLES.contains(name))
+        let names = (words::variables(self.text).into_iter())
+            .filter(|name| !OWN_VARIABLES.contains(&&name[..]))
             .filter(|name| !OWN_PREFIXES.iter().any(|it| name.starts_with(it)));
-        let found = names.filter_map(|name| Some((name.to_owned(), env::var(name).ok()?)));
+        let found = names.filter_map(|name| env::var(&name).ok().map(|it| (name, it)));
         let found = Vec::from_iter(found);
         self.variables.extend(found);
     }
@@ -248,6 +246,7 @@ impl Script<'_> {
         self.set("SLURM_JOB_NAME", label.as_deref().unwrap_or(&file_name));
         self.set("SLURM_SUBMIT_DIR", here.display());
         self.set(SLURM_JOB_VARIABLE, "");
+        self.set("TMPDIR", "/tmp");
         let exported = self.directives.get("export").map(|it| it.text.clone()).unwrap_or_default();
         if exported.is_empty() || exported.split(',').any(|it| it.eq_ignore_ascii_case("ALL")) {
             self.pass_named_variables();

@@ -1,0 +1,93 @@
+//! Finds the comments and the variables in a shell script, without parsing it.
+//!
+//! A variable that is missed is empty in the job, and one too many does no harm to the answer. So in doubt a word is a variable.
+
+use super::directives::is_blank_or_comment;
+use std::collections::BTreeSet;
+
+/// Between these, a variable needs no `$` of its own.
+const BRACKETS: [(&str, char, char); 4] =
+    [("((", '(', ')'), ("$[", '[', ']'), ("${", '{', '}'), ("[[", '[', ']')];
+
+fn has_open_quote(text: &str) -> bool {
+    let (mut open, mut letters) = (None, text.chars());
+    while let Some(letter) = letters.next() {
+        match (open, letter) {
+            (None | Some('"'), '\\') => _ = letters.next(),
+            (None, '"' | '\'') => open = Some(letter),
+            _ if open == Some(letter) => open = None,
+            _ => {}
+        }
+    }
+    open.is_some()
+}
+
+/// For a line that begins outside any string.
+pub fn without_comment(line: &str) -> &str {
+    if is_blank_or_comment(line) {
+        return "";
+    }
+    let mut marks = line.match_indices(" #").map(|(at, _)| &line[..at]);
+    marks.find(|it| !has_open_quote(it)).unwrap_or(line)
+}
+
+/// The names of all that the script may read.
+pub fn variables(script: &str) -> BTreeSet<String> {
+    // After a here-document or a string of several lines has begun, a `#` may be text.
+    let mut is_plain = true;
+    let code = Vec::from_iter(script.lines().map(|line| {
+        let code = without_comment(line);
+        let is_sure =
+            is_plain && !code.contains("$(") && !code.contains("${") && !code.contains('\\');
+        is_plain &= !code.contains("<<") && !has_open_quote(code);
+        if is_sure { code } else { line }
+    }));
+    let text = code.join("\n");
+    let is_break = |it: char| !it.is_ascii_alphanumeric() && it != '_';
+    let plain = text.split('$').skip(1).filter_map(|it| it.split(is_break).next());
+    let sums = code.iter().filter_map(|it| {
+        Some(it.split_once("let ").filter(|it| !it.0.ends_with(char::is_alphanumeric))?.1)
+    });
+    let bare = BRACKETS.into_iter().flat_map(|it| between(&text, it)).chain(sums);
+    let names = plain.chain(bare.flat_map(|it| it.split(is_break)));
+    names.filter(|it| !it.is_empty()).map(String::from).collect()
+}
+
+/// Each stretch from a `start` to the bracket that closes it.
+fn between<'a>(mut text: &'a str, (start, open, close): (&str, char, char)) -> Vec<&'a str> {
+    let mut all = Vec::new();
+    while let Some(at) = text.find(start) {
+        let mut depth = 0;
+        let end = text[at..].find(|it| {
+            depth += i32::from(it == open) - i32::from(it == close);
+            it == close && depth == 0
+        });
+        let (inside, rest) = text[at..].split_at(end.unwrap_or(text.len() - at));
+        all.push(inside);
+        text = rest;
+    }
+    all
+}
+
+#[test]
+fn a_variable_is_found_wherever_the_shell_reads_it() {
+    for script in [
+        "echo \"run #1 of $X\"",
+        "echo \"it's #1\" $X # why",
+        "echo \"$(echo \"a # $X\")\"",
+        "cat <<END\n#define X $X\nEND",
+        "echo \"a\n# $X\"",
+        "echo $(( (1 + 2) *\n X ))",
+        "for ((i = 0; i < X; i++))",
+        "echo ${all[X]}",
+        "echo ${all:0:X}",
+        "echo ${#X}",
+        "let y=X+1",
+        "[[ X -gt 1 ]]",
+    ] {
+        assert!(variables(script).contains("X"), "{script}");
+    }
+    for script in ["# it's $X\n  # $X", "echo 'a' # $X", "echo $((1)) X ${Y} X $XY"] {
+        assert!(!variables(script).contains("X"), "{script}");
+    }
+}
