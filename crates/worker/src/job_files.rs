@@ -13,7 +13,7 @@ use crate::mapped_files::{Mapped, Sources, late_contents, late_pages};
 use crate::program::Image;
 use crate::remote_inputs::{self, RemoteFiles};
 use crate::space::Window;
-use crate::view_files::{ViewFiles, graft, is_viewed};
+use crate::view_files::{ViewFiles, graft, is_viewed, only_second_names};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -268,14 +268,27 @@ impl Inputs {
                 None => places.remove(&path),
             };
         }
-        for (name, nth) in others {
+        let firsts = BTreeMap::from_iter(others.into_iter().map(|(name, nth)| {
             let path = name.strip_prefix(OUTSIDE).map(String::from);
-            let path = path.unwrap_or_else(|| child(&view.working_folder, &name));
+            (path.unwrap_or_else(|| child(&view.working_folder, &name)), nth)
+        }));
+        let mut place = |view: &mut View, path: String, nth| {
             let usual = Attributes { mode: 0o644, modified_s: self.newest_s, modified_ns: 0 };
-            graft(&mut view, &path, self.len(nth), self.attributes(nth).unwrap_or(usual));
+            graft(view, &path, self.len(nth), self.attributes(nth).unwrap_or(usual));
             places.insert(path, nth);
+        };
+        firsts.iter().for_each(|(path, &nth)| place(&mut view, path.clone(), nth));
+        let unlisted = only_second_names(&view);
+        for (second, first) in view.second_names.clone() {
+            // `0` is the character after `/`.
+            let inside = firsts.range(format!("{first}/")..format!("{first}0"));
+            for (path, &nth) in inside.chain(firsts.get_key_value(&first)) {
+                place(&mut view, format!("{second}{}", &path[first.len()..]), nth);
+            }
         }
-        ViewFiles::new(view, earlier, places.into_iter())
+        let mut files = ViewFiles::new(view, earlier, places.into_iter());
+        files.unlisted = unlisted;
+        files
     }
 
     /// Where the contents of a [`ViewFiles`] number or of a place are. A file that has none there is empty, or was never opened.

@@ -4,9 +4,11 @@
 
 use crate::earlier_files::{DIVERGED, EarlierFiles};
 use parking_lot::RwLock;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use tidewater_model::image::Attributes;
-use tidewater_model::workspace::{Access, Entry, Folder, Version, View, child, split};
+use tidewater_model::workspace::{
+    Access, Entry, Folder, Lookup, Version, View, child, is_within, split,
+};
 
 /// It sets the numbers of the view's files apart from places among the inputs.
 const MARK: usize = 1 << 62;
@@ -18,6 +20,8 @@ pub struct ViewFiles {
     /// What is at the paths that have been asked for one by one.
     names: RwLock<HashMap<String, Option<&'static Entry>>>,
     pub earlier: EarlierFiles,
+    /// See [`only_second_names`].
+    pub unlisted: BTreeSet<String>,
     /// The files that threads have met, by number.
     files: RwLock<HashMap<usize, (&'static str, &'static Version)>>,
     /// By number, where a file's contents are among the inputs.
@@ -40,8 +44,8 @@ impl ViewFiles {
         places: impl Iterator<Item = (String, usize)>,
     ) -> Self {
         let places = RwLock::new(places.map(|(path, nth)| (id_of(&path), nth)).collect());
-        let (late, names, files) = Default::default();
-        Self { view: Box::leak(view.into()), late, names, earlier, files, places }
+        let (late, names, unlisted, files) = Default::default();
+        Self { view: Box::leak(view.into()), late, names, earlier, unlisted, files, places }
     }
 
     pub fn listing(&self, folder: &str) -> Option<&'static Folder> {
@@ -147,6 +151,17 @@ impl ViewFiles {
     pub fn set_place(&self, id: usize, nth: usize) {
         self.places.write().insert(id, nth);
     }
+}
+
+/// The outermost paths in the working folder that will be there only for second names. A walk must find each input
+/// once, so listings leave them out until a thread has made something in them.
+pub fn only_second_names(view: &View) -> BTreeSet<String> {
+    let seconds = view.second_names.keys().filter(|it| is_within(it, &view.working_folder));
+    let outermost = seconds.filter_map(|path| {
+        let way = std::iter::successors(Some(&path[..]), |it| Some(split(it)?.0));
+        way.take_while(|it| view.lookup(it) == Lookup::Absent).last()
+    });
+    outermost.map(String::from).collect()
 }
 
 /// Puts an input that is not its user's file into the view. If `path` ends in `/`, it stands for a folder.

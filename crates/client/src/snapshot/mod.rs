@@ -80,24 +80,16 @@ impl Snapshot {
         let real = |paths: &[PathBuf]| Vec::from_iter(paths.iter().flat_map(fs::canonicalize));
         let here = launch.workspace.as_ref().map(|it| it.folder.clone());
         let lister = Lister::new(ahead.policy.clone(), here.clone(), real(&launch.images));
-        let remote = remote::name_all(&launch.remote_inputs)?;
+        let mut remote = remote::name_all(&launch.remote_inputs);
         let mut view = None;
         if here.is_some() || ahead.manifest.is_some() {
             let folder = here.as_deref().map_or(Ok(JOB_LINK), text)?;
-            let ways = remote.iter().flat_map(|it| it.paths(folder)).map(PathBuf::from);
-            for way in ways.chain(here.iter().map(|it| it.join("any"))) {
-                let is_real =
-                    |it: &&Path| it.is_dir() && it.canonicalize().is_ok_and(|real| real == *it);
-                let is_needed = |it: &Path| here.as_ref().is_some_and(|here| here.starts_with(it));
-                // The job waits for a store that hangs, and its submission must not.
-                let answers =
-                    |it: &&Path| is_needed(it) || !mounts::is_mount(it) || !mounts::hangs(it);
-                let down = Vec::from_iter(way.ancestors().skip(1)).into_iter().rev();
-                ahead.listed.extend(down.take_while(answers).filter(is_real).map(PathBuf::from));
-            }
+            remote.iter_mut().for_each(|it| it.find(folder, here.as_deref(), &mut ahead.listed));
+            ahead.listed.extend(here.iter().flat_map(|it| it.ancestors()).map(PathBuf::from));
             let taken = view.insert(take_view(launch, &ahead, &lister, folder));
-            remote::make_room(&remote, taken);
+            remote.iter().for_each(|it| it.make_room(taken, &ahead.inputs));
         }
+        remote::check(&remote)?;
         let origin = here.as_ref().map(|here| {
             let inputs =
                 Vec::from_iter(launch.inputs.iter().filter(|it| !launch.is_stdin(it)).cloned());
@@ -236,6 +228,7 @@ fn take_view(launch: &Launch, ahead: &Prefetch, lister: &Lister, folder: &str) -
     let sent = sent.filter(|it| !ahead.is_code(it));
     let mut view = View {
         working_folder: folder.into(),
+        second_names: BTreeMap::new(),
         home: variable("HOME"),
         user: variable("USER").or_else(|| variable("LOGNAME")),
         umask: own_umask().filter(|_| is_real).unwrap_or(USUAL_UMASK),

@@ -1,86 +1,138 @@
 //! Where a job finds the inputs that lie in its user's stores.
 //!
-//! Each is in the working folder under its base name, and a link at its key leads there. If several have one base name, they are at their keys.
+//! Each is in the working folder under its base name, and again at its key. If several have one base name, they are only at their keys.
+//! Neither name is a link, so what a job writes there keeps the name that it chose. A key follows its user's links, as any path does.
 
+use super::mounts;
 use crate::Error;
-use std::cmp::Reverse;
+use crate::prefetch::Files;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
 use tidewater_model::image::{Attributes, OUTSIDE};
 use tidewater_model::objects::Url;
-use tidewater_model::workspace::{Entry, View, child};
+use tidewater_model::workspace::{Entry, Lookup, View, child, is_within};
+
+/// As many as Linux follows in one path.
+const MOST_LINKS: usize = 40;
 
 /// A name is relative to the working folder, or else absolute.
 pub struct Names {
     url: Url,
     name: String,
-    link: Option<String>,
+    second: Option<String>,
 }
 
-pub fn name_all(urls: &[Url]) -> Result<Vec<Names>, Error> {
+pub fn name_all(urls: &[Url]) -> Vec<Names> {
     let key = |url: &Url| match (url.bucket(), url.path().trim_matches('/')) {
         (Some(bucket), "") => bucket.to_owned(),
         (Some(_), key) => key.to_owned(),
         (None, path) => format!("/{path}"),
     };
     let base = |key: &str| key.rsplit('/').next().unwrap_or(key).to_owned();
-    let all = Vec::from_iter(urls.iter().map(|url| {
+    Vec::from_iter(urls.iter().map(|url| {
         let (own, name) = (key(url), base(&key(url)));
         let has_claim = |other: &Url| {
             let other = (other, key(other));
             other.0 != url && base(&other.1) == name || other.1.starts_with(&format!("{name}/"))
         };
         match name == own || name.is_empty() || urls.iter().any(has_claim) {
-            true => Names { url: url.clone(), name: own, link: None },
-            false => Names { url: url.clone(), name, link: Some(own) },
+            true => Names { url: url.clone(), name: own, second: None },
+            false => Names { url: url.clone(), name, second: Some(own) },
         }
-    }));
-    for (nth, one) in all.iter().enumerate() {
-        if let Some(other) = all[..nth].iter().find(|it| it.name == one.name && it.url != one.url) {
-            let (name, one, other) = (&one.name, &one.url, &other.url);
+    }))
+}
+
+/// Fails if two inputs have a name in common.
+pub fn check(all: &[Names]) -> Result<(), Error> {
+    let mut owners = BTreeMap::new();
+    for (name, one) in all.iter().flat_map(|it| it.both().map(move |name| (name, &it.url))) {
+        if let Some(other) = owners.insert(name, one).filter(|it| *it != one) {
             return Err(Error::Invalid(format!(
                 "the inputs {other} and {one} would both be `{name}` to the job; rename one"
             )));
         }
     }
-    Ok(all)
+    Ok(())
 }
 
-/// Takes whatever the user has at the inputs' paths out of the view, and makes their links.
-///
-/// A link that is made inside another would turn that into a folder which lacks its objects, so the outer ones come last.
-pub fn make_room(all: &[Names], view: &mut View) {
-    let mut all = Vec::from_iter(all);
-    all.sort_by_key(|it| it.link.as_ref().map(|link| Reverse(link.len())));
-    all.into_iter().for_each(|it| it.make_room(view));
+/// The path with no link before its last part. The folders on the way are added to `listed`, so that none is made anew.
+/// The job waits for a store that hangs, and its submission must not.
+fn follow_links(path: &str, here: Option<&Path>, listed: &mut BTreeSet<PathBuf>) -> Option<String> {
+    let parts = |it: &Path| Vec::from_iter(it.iter().rev().map(PathBuf::from));
+    let (folder, name) = Path::new(path).parent().zip(Path::new(path).file_name())?;
+    let (mut real, mut left) = (PathBuf::new(), parts(folder));
+    let (mut is_there, mut links) = (true, 0..MOST_LINKS);
+    while let Some(part) = left.pop() {
+        let next = match part.to_str()? {
+            "." => continue,
+            ".." => real.parent().unwrap_or(&real).to_owned(),
+            _ => real.join(part),
+        };
+        let is_needed = here.is_some_and(|it| it.starts_with(&next));
+        is_there = is_there && (is_needed || !mounts::is_mount(&next) || !mounts::hangs(&next));
+        if is_there && let Ok(target) = next.read_link() {
+            links.next()?;
+            left.extend(parts(&target));
+        } else {
+            is_there = is_there && next.is_dir();
+            listed.extend(is_there.then(|| next.clone()));
+            real = next;
+        }
+    }
+    real.join(name).into_os_string().into_string().ok()
 }
 
 impl Names {
-    /// The input's absolute path, and then its link's.
-    pub fn paths(&self, folder: &str) -> impl Iterator<Item = String> {
-        let names = [&self.name].into_iter().chain(&self.link);
-        names.map(move |it| if it.starts_with('/') { it.clone() } else { child(folder, it) })
+    fn both(&self) -> impl Iterator<Item = &String> {
+        [&self.name].into_iter().chain(&self.second)
     }
 
-    fn make_room(&self, view: &mut View) {
-        let paths = Vec::from_iter(self.paths(&view.working_folder));
-        view.remove(&paths[0]);
-        let holds = |outer: &str, inner: &str| tidewater_model::workspace::is_within(inner, outer);
-        if let [path, link] = &paths[..]
-            && !holds(link, path)
-            && !holds(path, link)
-        {
-            view.remove(link);
-            view.insert(
-                link,
-                Entry::Link(
-                    path.clone(),
-                    Attributes { mode: 0o777, modified_s: 0, modified_ns: 0 },
-                ),
-            );
+    /// `here` is the working `folder`, if this machine has that.
+    pub fn find(&mut self, folder: &str, here: Option<&Path>, listed: &mut BTreeSet<PathBuf>) {
+        for name in [&mut self.name].into_iter().chain(&mut self.second) {
+            if (here.is_some() || name.starts_with('/'))
+                && let Some(real) = follow_links(&path_of(name, folder), here, listed)
+            {
+                *name = real.strip_prefix(&child(folder, "")).unwrap_or(&real).into();
+            }
         }
+        let first = path_of(&self.name, folder);
+        self.second.take_if(|it| {
+            let second = path_of(it, folder);
+            is_within(&first, &second) || is_within(&second, &first)
+        });
+    }
+
+    /// Takes whatever the user has at those names out of the view, but for the files `sent` from inside the second.
+    pub fn make_room(&self, view: &mut View, sent: &Files) {
+        let first = path_of(&self.name, &view.working_folder);
+        view.remove(&first);
+        let Some(second) = self.second.as_ref().map(|it| path_of(it, &view.working_folder)) else {
+            return;
+        };
+        if let Lookup::Found(_) = view.lookup(&second) {
+            let inside = sent.values().filter_map(|it| it.to_str());
+            let inside =
+                inside.filter(|it| self.url.is_folder() && is_within(it, &second) && *it != second);
+            let kept = Vec::from_iter(inside.filter_map(|path| match view.lookup(path) {
+                Lookup::Found(entry) => Some((path, entry.clone())),
+                _ => None,
+            }));
+            view.remove(&second);
+            // It stands in for the input, so that listings go on showing the name.
+            let folder = Entry::Folder(Attributes { mode: 0o755, modified_s: 0, modified_ns: 0 });
+            view.insert(&second, if self.url.is_folder() { folder } else { Entry::Unusable });
+            kept.into_iter().for_each(|(path, entry)| view.insert(path, entry));
+        }
+        view.second_names.insert(second, first);
     }
 
     pub fn into_input(self) -> (String, Url) {
         let outside = if self.name.starts_with('/') { OUTSIDE } else { "" };
         (format!("{outside}{}", self.name), self.url)
     }
+}
+
+fn path_of(name: &str, folder: &str) -> String {
+    if name.starts_with('/') { name.into() } else { child(folder, name) }
 }

@@ -12,12 +12,12 @@ pub struct InputPaths(BTreeMap<String, Url>);
 impl InputPaths {
     /// `found` is the listing of `input`.
     pub fn add(&mut self, input: &InputUrl, found: &[RemoteInput]) -> Result<(), StoreError> {
-        // The client gives such an input a link at its key.
+        // The client gives such an input its key as a second name.
         let base_name = input.url.path().trim_end_matches('/').rsplit('/').next();
-        let has_link = input.url.bucket().is_some() && base_name == Some(&input.name);
+        let has_two = input.url.bucket().is_some() && base_name == Some(&input.name);
         for RemoteInput { name, object } in found.iter().filter(|it| !it.object.url.is_folder()) {
             self.claim(name, &object.url)?;
-            if has_link {
+            if has_two {
                 self.claim(object.url.path(), &object.url)?;
             }
         }

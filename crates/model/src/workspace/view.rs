@@ -23,6 +23,9 @@ pub const SCRATCH_FOLDERS: [&str; 2] = ["/tmp", "/dev/shm"];
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
     pub working_folder: String,
+    /// By the second path of each remote input that has two, its first.
+    #[serde(default)]
+    pub second_names: BTreeMap<String, String>,
     /// As `HOME` and `USER` say.
     pub home: Option<String>,
     pub user: Option<String>,

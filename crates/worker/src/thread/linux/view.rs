@@ -72,7 +72,11 @@ impl Tree {
     pub(super) fn list_in_view(&self, folder: &str, view: &ViewFiles) -> BTreeSet<String> {
         let prefix = child(folder, "");
         let own = below(&self.made, &prefix).filter(|rest| !rest.contains('/'));
+        let is_unlisted = |path: String| {
+            view.unlisted.contains(&path) && below(&self.made, &child(&path, "")).next().is_none()
+        };
         let given = self.left_in(folder, view).map(|(name, _)| name.as_str());
+        let given = given.filter(|it| view.unlisted.is_empty() || !is_unlisted(child(folder, it)));
         own.chain(given).map(String::from).collect()
     }
 
