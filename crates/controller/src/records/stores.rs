@@ -54,6 +54,7 @@ pub enum PublishingNotice {
     Blocked,
     Outside,
     Unprintable,
+    Touched,
 }
 
 /// 0.3.0 stored these with each tenant. Nothing uses them.

@@ -97,7 +97,19 @@ impl Publisher<'_> {
         let (listing, segments) = self.client.leader.list_files(target).await?;
         let mut outputs =
             tokio::task::block_in_place(|| self.collect(&listing, task, segments.into()));
+        let is_touched = |it: &Change| matches!(&it.edit, Edit::Kept { version, .. } if it.modified_ns.is_some_and(|now| now != version.attributes.time_ns()));
+        let touched = listing.other_changes().find(|it| {
+            it.task == task
+                && !it.name.starts_with('/')
+                && it.change.as_ref().is_some_and(is_touched)
+        });
         drop(listing);
+        if let Some(OutputFile { name, .. }) = touched {
+            let text = format!(
+                "files of yours that the job only touched, such as {name:?}, are not published; to publish one, write it with `>`"
+            );
+            self.tell(PublishingNotice::Touched, text).await?;
+        }
         if let Some(outside) = outputs.extract_if(.., |it| it.is_outside()).last() {
             let (name, job) = (outside.name, self.target.job);
             let text = format!(

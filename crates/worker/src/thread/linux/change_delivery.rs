@@ -31,6 +31,9 @@ pub(super) struct Changes {
     first_names: BTreeMap<u64, String>,
 }
 
+/// A larger file that was only touched is taken for data, which is not worth a copy.
+const LARGEST_MARKER_BYTES: u64 = 1 << 20;
+
 /// A remote input is in the view, but not on its user's machine.
 fn is_local(version: &Version) -> bool {
     version.changed_ns != 0
@@ -60,7 +63,7 @@ impl Thread {
     }
 
     fn was_empty(&self, path: &str) -> bool {
-        matches!(self.base(path), Some(Base::File(version)) if version.bytes == 0)
+        matches!(self.view().and_then(|it| it.entry(path)), Some(Entry::File(it)) if it.bytes == 0)
     }
 
     pub(super) fn note_rewriting(&mut self, file: u64) {
@@ -113,13 +116,29 @@ impl Thread {
         )
     }
 
+    /// Whether it is one of the user's files that is to be published for its new time alone, as after `touch done`.
+    /// Its bytes must have come with the job, since asking for them could fail a job that has succeeded.
+    fn is_touched_marker(&self, id: usize, path: &str) -> bool {
+        let Some((_, version)) = self.view().and_then(|it| it.file(id)) else { return false };
+        let inputs = &self.program.files.inputs;
+        let was_sent = self.view().is_some_and(|it| it.place(id).is_some())
+            && inputs.late_address(id).is_none();
+        let time_ns = self.delivered_time_ns(&Node::Input(id));
+        self.program.job.spec.publishes
+            && is_local(version)
+            && time_ns.is_some_and(|it| it != version.attributes.time_ns())
+            && (version.bytes == 0 || was_sent && version.bytes <= LARGEST_MARKER_BYTES)
+            && delivered_name(path, inputs).is_some_and(|it| !it.starts_with('/'))
+    }
+
     /// A renamed file needs its bytes if it is to be published, or if its user does not have them.
     pub(in crate::thread) fn copy_up_renamed(&mut self, fx: &mut Effects) -> Outcome<()> {
         let Some(view) = self.view() else { return Ok(()) };
         self.require_view()?;
         let renamed = self.state.process.tree.made.iter().filter_map(|(path, node)| {
             let &Node::Input(id) = node else { return None };
-            self.needs_bytes_as(id, path).then_some((id, view.file(id)?.0))
+            (self.needs_bytes_as(id, path) || self.is_touched_marker(id, path))
+                .then_some((id, view.file(id)?.0))
         });
         for (id, from) in BTreeMap::from_iter(renamed) {
             let times = self.times_of(&Node::Input(id));
@@ -213,9 +232,11 @@ impl Thread {
         let bits = if let Node::Folder(_) = node { 0o1777 } else { 0o777 };
         let mode = self.permissions(node).unwrap_or(0) as u16 & bits;
         let modified_ns = self.delivered_time_ns(node);
+        // A remote input has no base, and publishing compares the bytes that it began with.
+        let can_be_checked = was.is_some() || self.program.job.spec.publishes;
         let edit = match node {
             Node::Written(file) => match self.state.process.tree.layer.changes.appended.get(file) {
-                Some(&(ref began, at)) if began == path && (at == 0 || was.is_some()) => {
+                Some(&(ref began, at)) if began == path && (at == 0 || can_be_checked) => {
                     Edit::Appended { at }
                 }
                 _ => Edit::Written,
