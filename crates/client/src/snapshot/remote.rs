@@ -83,7 +83,7 @@ fn follow_links(path: &str, here: Option<&Path>, listed: &mut BTreeSet<PathBuf>)
 }
 
 impl Names {
-    fn both(&self) -> impl Iterator<Item = &String> {
+    pub fn both(&self) -> impl Iterator<Item = &String> {
         [&self.name].into_iter().chain(&self.second)
     }
 
@@ -133,6 +133,6 @@ impl Names {
     }
 }
 
-fn path_of(name: &str, folder: &str) -> String {
+pub fn path_of(name: &str, folder: &str) -> String {
     if name.starts_with('/') { name.into() } else { child(folder, name) }
 }

@@ -52,9 +52,10 @@ fn a_job_in_the_top_folder_sees_nothing_of_the_kernels_and_changes_no_software()
 #[test]
 fn urls_go_by_their_base_names_unless_they_share_one() {
     let names = |urls: &[&str]| {
-        let all =
-            remote::name_all(&Vec::from_iter(urls.iter().map(|it| it.parse().unwrap()))).ok()?;
-        Some(Vec::from_iter(all.iter().flat_map(|it| it.paths("/w"))).join(" "))
+        let all = remote::name_all(&Vec::from_iter(urls.iter().map(|it| it.parse().unwrap())));
+        remote::check(&all).ok()?;
+        let paths = all.iter().flat_map(remote::Names::both).map(|it| remote::path_of(it, "/w"));
+        Some(Vec::from_iter(paths).join(" "))
     };
     assert_eq!(
         names(&["s3://d/", "s3://b/ref/x", "file:///mnt/y/"]).unwrap(),
