@@ -101,6 +101,11 @@ impl Destination {
         self.output_dir.as_deref().unwrap_or(".".as_ref())
     }
 
+    /// The real paths that the user has named for results.
+    pub fn named(&self) -> Result<Vec<PathBuf>> {
+        self.apply_in.iter().chain(&self.output_dir).map(|it| real_path(it)).collect()
+    }
+
     /// Catches a folder that can never be made, before a job is run for nothing. One that is only
     /// read-only passes, since the job may write no file.
     pub fn check(&self) -> Result<()> {
@@ -153,6 +158,7 @@ impl Destination {
         let mut unapplied = silent_edits::disown(&mut items, ledger.origin.taken_ns, &roots, &disk);
         let about = (client, job, &ledger.origin);
         unapplied.extend(self.withhold(about, is_whole, &mut items, &mut roots, &disk)?);
+        item::share_modes(&mut items);
         let ledgers = tidewater_client::state_folder("appends");
         let dating = Dating::resume(ledgers.as_deref(), &roots, &disk);
         let mut plan = plan::plan(&items, &roots, &disk);

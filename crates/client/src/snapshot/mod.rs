@@ -41,13 +41,19 @@ const USUAL_UMASK: u16 = 0o022;
 pub struct Workspace {
     /// This process's current folder.
     pub(crate) folder: PathBuf,
+    outputs: Vec<String>,
 }
 
 impl Workspace {
     pub fn current() -> Result<Self, Error> {
         let folder = env::current_dir().map_err(Error::file("the current folder"))?;
         text(&folder)?;
-        Ok(Self { folder })
+        Ok(Self { folder, outputs: Vec::new() })
+    }
+
+    /// Names the real paths of files and folders in which results are awaited, so that none is dropped as scratch.
+    pub fn with_outputs(self, paths: &[PathBuf]) -> Self {
+        Self { outputs: paths.iter().filter_map(|it| Some(it.to_str()?.into())).collect(), ..self }
     }
 
     /// What attached runs of the launch's command have wanted here.
@@ -155,13 +161,12 @@ impl Snapshot {
         Lookup::of(path, &listing, &|it| self.names.get(it).map(Option::as_ref))
     }
 
-    /// No file has such a version, so what has changed since the submission is neither sent, replaced nor removed.
     fn disown_if_changed(&self, entry: &mut Entry) {
         if let Entry::File(version) = entry
             && version.changed_ns > self.taken_ns
             && !relinks::is_only_linked_since(version, self.taken_ns)
         {
-            (version.inode, version.changed_ns, version.links) = (0, 0, 1);
+            *version = version.disowned();
         }
     }
 }
@@ -210,7 +215,11 @@ impl Source for Snapshot {
 
     fn is_unchanged(&self, file: &Path, now: &Metadata) -> bool {
         let now = Version::from(now);
-        let is_it = |shown: &Entry| matches!(shown, Entry::File(then) if now == *then || relinks::differ_by_links(&now, then));
+        let is_it = |shown: &Entry| {
+            let &Entry::File(then) = shown else { return false };
+            let then = Version { is_locked: false, ..then };
+            now == then || relinks::differ_by_links(&now, &then)
+        };
         file.to_str().is_some_and(|path| match self.lookup(path) {
             // A job before this one has renamed it.
             Lookup::Unlisted(_) | Lookup::Unasked(_) => {
@@ -235,6 +244,7 @@ fn take_view(launch: &Launch, ahead: &Prefetch, lister: &Lister, folder: &str) -
         is_root: rustix::process::geteuid().is_root(),
         delivers_scratch: sent.filter_map(|it| it.parent()).any(listing::is_scratch),
         folders: lister.list_all(&ahead.listed),
+        outputs: launch.workspace.iter().flat_map(|it| it.outputs.clone()).collect(),
     };
     if is_real {
         let most = if launch.batch.attached { MOST_UNASKED_NAMES } else { MOST_DETACHED_NAMES };

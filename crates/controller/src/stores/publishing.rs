@@ -38,6 +38,8 @@ pub struct Publisher<'a> {
 
 impl Publisher<'_> {
     pub async fn run(mut self) -> Result<()> {
+        let writer = self.client.writer.as_mut().expect("the job has an output");
+        writer.marks_folders = self.behaviour == Behaviour::V3;
         if self.folder.bucket().is_none() && self.client.stores.places.is_empty() {
             let places = self.client.find_places(self.folder).await?;
             self.record_places(places).await?;
@@ -161,8 +163,8 @@ impl Publisher<'_> {
             return Ok(());
         }
         let outputs = self.outputs(Some(first)).await?;
-        let is_own = |nth: &usize| plan.moves.get(&first).is_none_or(|it| !it.contains(nth));
-        let own = outputs.iter().enumerate().filter(|it| is_own(&it.0) && !it.1.about.is_folder);
+        let is_own = |nth| !plan.wants(first, nth);
+        let own = outputs.iter().enumerate().filter(|it| is_own(it.0) && !it.1.about.is_folder);
         all_of(Vec::from_iter(own.map(|it| self.hide_earlier(&it.1.name)))).await
     }
 
