@@ -76,7 +76,10 @@ impl Ledger {
 
 impl Applier<'_> {
     pub(super) fn append(&mut self, path: &Path, parts: &[Put]) -> Result<()> {
-        let has_old_bytes = |it: &Put| matches!(it.item.change.edit, Edit::Appended { at: 1.. });
+        let has_old_bytes = |it: &Put| {
+            it.item.change.was.is_some()
+                && matches!(it.item.change.edit, Edit::Appended { at: 1.. })
+        };
         if parts.iter().any(has_old_bytes) && self.entry(path)?.found()? == Found::Absent {
             // Its user has taken those away.
             return parts.iter().try_for_each(|put| {
