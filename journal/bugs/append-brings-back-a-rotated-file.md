@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Options.** Writing only the job's part would give a table with no header, and would add it again after each rotation.
+
+**What the fix broke.** An independent test found that a fetched file which was then removed never came back (`second-fetch-does-not-bring-back-an-appended-file.py`). The copy now takes the name if the path is noted as done, or with `--overwrite`.

@@ -13,3 +13,5 @@
 **Cost.** A `stat` and a record for each fetched file. A file with several names is still known by size and time alone, since a change to any name moves the `ctime` of all.
 
 **Options.** Comparing bytes needs the earlier job's file again, which may be large or removed. Comparing modes fails on disks that keep none.
+
+**What the fix broke.** An independent test found that a link which a fetch made for a sibling passed for an edit (`link-by-a-fetch-passes-for-an-edit.py`). The check now asks `relinks` whether such links are all that moved the `ctime`.

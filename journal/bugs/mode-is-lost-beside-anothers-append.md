@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Options.** A separate `chmod` after the write would leave the new bytes open meanwhile.
+
+**What the fix broke.** An independent test found that with mode 444 the first append closed the file to the second (`shared-read-only-mode-stops-the-other-appends.py`). A file that the job leaves read-only is now made writable while each part is added. A mode that forbids its owner to read is not provided for.

@@ -13,3 +13,5 @@
 **Cost.** None. A detached job has no such flags, so its folder must still exist at submission.
 
 **Options.** `delivers_scratch` would bring all other scratch back too. Making the folder at submission would fail a job's own `mkdir`.
+
+**What the fix broke.** An independent test found that `--output-dir /tmp` and `--apply-in /` delivered all scratch (`output-dir-tmp-brings-back-all-scratch.py`). Neither is given to the view now. `--apply-in /tmp` still is, since it asks for the job's changes there.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Options.** Applying all of it again would undo the user's edits of results that did arrive.
+
+**Reverted.** An independent test found that this fix destroyed an edit of a result whose fetch had noted nothing as done, as a single task's does (`overwrite-undoes-an-edit-of-a-fetched-task.py`). So the bug is open again, and its case is expected to fail.

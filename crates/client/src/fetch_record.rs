@@ -60,14 +60,6 @@ impl FetchRecord {
         fetches.map(|it| it.2.into()).collect()
     }
 
-    /// Those, and the folders that have had all of its changes since.
-    pub fn settled_folders_of(job: JobId, before_ns: i64) -> BTreeSet<PathBuf> {
-        let records = path_of(job).and_then(|it| fs::read(it).ok()).unwrap_or_default();
-        let fetches = Self::parse(&records)
-            .filter(|it| it.0 == APPLIED || it.0 == WITHHELD && it.1 < before_ns);
-        fetches.map(|it| it.2.into()).collect()
-    }
-
     /// By their paths, the times of change with which the job's files were last left.
     pub fn files_of(job: JobId) -> BTreeMap<PathBuf, i64> {
         let records = path_of(job).and_then(|it| fs::read(it).ok()).unwrap_or_default();

@@ -80,7 +80,13 @@ impl Applier<'_> {
             it.item.change.was.is_some()
                 && matches!(it.item.change.edit, Edit::Appended { at: 1.. })
         };
-        if parts.iter().any(has_old_bytes) && self.entry(path)?.found()? == Found::Absent {
+        // A file that has had the append is a result, which comes back like any other.
+        let may_return =
+            self.overwrite || parts.iter().all(|it| self.roots.done.contains(&it.item.path));
+        if !may_return
+            && parts.iter().any(has_old_bytes)
+            && self.entry(path)?.found()? == Found::Absent
+        {
             // Its user has taken those away.
             return parts.iter().try_for_each(|put| {
                 let put = Put { path: self.roots.beside(&put.path), ..put.clone() };
@@ -245,7 +251,9 @@ fn add(
         // The job could write it, so if it was read-only then, the job made it writable for the while.
         let was_closed =
             |it: &Base| matches!(it, Base::File(then) if then.attributes.mode & 0o200 == 0);
-        let is_closed = attributes.mode & 0o200 == 0 && change.was.as_ref().is_none_or(was_closed);
+        // If the job leaves it so, another of its parts may have closed it.
+        let is_closed = attributes.mode & 0o200 == 0
+            && (change.mode & 0o200 == 0 || change.was.as_ref().is_none_or(was_closed));
         let lend = |bit| if is_closed { set_mode(&reading, attributes.mode | bit) } else { Ok(()) };
         let mut note = |progress| if is_closed { ledger.note(MODE, progress) } else { Ok(()) };
         note(Progress::At(attributes.mode.into()))?;

@@ -9,7 +9,7 @@ use crate::show;
 use anyhow::{Result, bail};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use tidewater_client::{Client, FetchRecord};
+use tidewater_client::{Client, FetchRecord, relinks};
 use tidewater_model::JobId;
 use tidewater_model::api::{JobInfo, JobState};
 use tidewater_model::changes::{Base, Edit, Origin};
@@ -27,8 +27,6 @@ pub(super) struct Ledger {
     record: Option<FetchRecord>,
     /// The folders that are left as they are.
     skipped: BTreeSet<PathBuf>,
-    /// So are the paths that have had the job's change.
-    skips_done: bool,
     /// The job changes nothing but in the folders where it is being applied.
     is_everywhere: bool,
     /// The paths at which the job replaced or removed something.
@@ -57,10 +55,7 @@ impl Ledger {
             repositories::top_of(path).is_some_and(has_it)
         };
         let is_done = |path: &Path| {
-            superseded.contains(path)
-                || is_in(&self.skipped, path)
-                || is_in_git(path)
-                || self.skips_done && roots.done.contains(path)
+            superseded.contains(path) || is_in(&self.skipped, path) || is_in_git(path)
         };
         items.retain(|it| !(roots.is_original(&it.path) && is_done(&it.path)));
     }
@@ -77,7 +72,9 @@ impl Ledger {
                 && left.peek().is_some()
                 && roots.is_original(&item.path)
                 && let Found::File(now) = disk.found(&item.path)
-                && !left.any(|&ns| ns == 0 || ns == now.changed_ns)
+                && !left.any(|&ns| {
+                    ns == 0 || ns == now.changed_ns || relinks::is_only_linked_since(&now, ns)
+                })
             {
                 then.changed_ns = i64::MAX;
             }
@@ -155,18 +152,12 @@ impl Destination {
         if !origin.earlier.is_empty() && job.state.has_ended() && job.started_at.is_some() {
             let (roots, _) = self.survey(client, job, is_own)?;
             for id in origin.earlier.iter().filter(|_| !roots.originals().is_empty()) {
-                let mut skipped = FetchRecord::folders_of(id.parse()?, i64::MAX);
-                if self.overwrite {
-                    // What was withheld is tried again, unless this job was submitted on top of that.
-                    let settled = FetchRecord::settled_folders_of(id.parse()?, origin.taken_ns);
-                    skipped.retain(|it| settled.contains(it));
-                }
+                let skipped = FetchRecord::folders_of(id.parse()?, i64::MAX);
                 if roots.originals().iter().all(|it| is_in(&skipped, it)) {
                     continue;
                 } else if let Some(origin) = client.origin(id)? {
                     let ledger =
                         Ledger { origin, skipped, lacks_earlier_changes, ..Ledger::default() };
-                    let ledger = Ledger { skips_done: self.overwrite, ..ledger };
                     is_any_withheld |=
                         self.fetch_earlier(client, id, ledger, job, &roots, is_own)?;
                 } else {
@@ -213,7 +204,7 @@ impl Destination {
         let is_here = folder == real_path(self.dir())?;
         let apply_in = named.into_iter().filter(|it| *it != folder).collect();
         let output_dir = if is_here { self.output_dir.clone() } else { Some(folder) };
-        let there = Self { output_dir, apply_in, overwrite: self.overwrite, partial: false };
+        let there = Self { output_dir, apply_in, overwrite: false, partial: false };
         let mut paths = Vec::new();
         let applied = there.fetch_noting(client, &job, ledger, is_own, &mut paths)?;
         if !paths.is_empty() {

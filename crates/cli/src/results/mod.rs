@@ -51,6 +51,7 @@ use tidewater_model::api::{
 };
 use tidewater_model::changes::{Change, Edit, Origin};
 use tidewater_model::workspace::JOB_LINK;
+use tidewater_model::workspace::SCRATCH_FOLDERS;
 
 const STATUS_LOST: u16 = 410;
 /// A job's reason says this if its program chose its status.
@@ -101,9 +102,15 @@ impl Destination {
         self.output_dir.as_deref().unwrap_or(".".as_ref())
     }
 
-    /// The real paths that the user has named for results.
+    /// The real paths in scratch folders that the user has named for results. To save results in `/tmp` is not to ask for all scratch.
     pub fn named(&self) -> Result<Vec<PathBuf>> {
-        self.apply_in.iter().chain(&self.output_dir).map(|it| real_path(it)).collect()
+        let mut paths = Vec::from_iter(self.output_dir.as_deref().map(real_path).transpose()?);
+        paths.retain(|it| !SCRATCH_FOLDERS.iter().any(|top| it == Path::new(top)));
+        for path in &self.apply_in {
+            paths.push(real_path(path)?);
+        }
+        paths.retain(|it| SCRATCH_FOLDERS.iter().any(|top| it.starts_with(top)));
+        Ok(paths)
     }
 
     /// Catches a folder that can never be made, before a job is run for nothing. One that is only
