@@ -6,11 +6,14 @@
 
 **Cause.** An ending job with no files waited 10 s since it had last stored output. Only a success went on waiting for threads that were not lost.
 
-**Fix.** Whatever the outcome, the timer gives up only lost threads' output (`Ending::step`). A thread that is suspended with output is not lost. The job says what it waits for, and after a second cancel the timer
+**Fix.** Whatever the outcome, the timer gives up only lost threads' output (`Ending::step`). The job says what it waits for, and after a second cancel the timer
 applies to all its threads. Ending at once on that cancel would have cost a quick double cancel the lines that it gets today.
 
 The timer was also what ended the job of a worker that never obeys a stop, as a hostile one does. So the node's warden now gives a stop the deadline that a start or a freeze has, 30 s or more.
 That counts only while the node holds none of the job's output, no pages are arriving, and none of the worker's threads has files.
+
+At first a suspended thread was awaited too. An independent test showed that a job then outlived `--time` or a cancel for ever, since its own stopped ranks held the room that the suspended one needed.
+So such a thread has the timer again (`record/ending-job-keeps-out-its-own-suspended-rank.py`), and its loss is an open bug. What is left to try is to drop stopped threads once they have delivered.
 
 Having nodes report a backlog was the other option. A report that is late, or output that is still in a starved worker, would have passed for silence. It was not built.
 

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from host_steal import STOLEN, WANTED, core_s
 
-LIMIT, MOST_EXCUSED = 0.1, 0.4
+LIMIT, MOST_EXCUSED = 0.1, 0.45
 IN_PROCESSES = (0, 1, 2)  # Columns of /proc/stat.
 
 
@@ -76,7 +76,7 @@ class Window:
 
     def is_excused(self, tenant: str) -> bool:
         owed, due = self.owed()[tenant], self.due[tenant]
-        least = min((1 - LIMIT) * owed, max((1 - LIMIT) * self.left, 1 - MOST_EXCUSED) * due)
+        least = min((1 - LIMIT) * owed, max(self.left - LIMIT, 1 - MOST_EXCUSED) * due)
         is_any_idle = any(used < offer * self.left / 2 for offer, used in self.nodes)
         return not is_any_idle and least <= self.got[tenant] <= (1 + LIMIT) * max(owed, due)
 

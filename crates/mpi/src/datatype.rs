@@ -82,22 +82,23 @@ impl Datatype {
 
     pub fn of(blocks: impl IntoIterator<Item = Block>) -> Self {
         let mut whole = Self { alignment: 1, ..Self::default() };
-        // Those that the program has set on any part.
         let mut bounds: Option<(isize, isize)> = None;
-        for (offset, count, part) in blocks.into_iter().filter(|(_, count, _)| *count > 0) {
-            if part.resized {
-                let (first, last) = (offset + part.lower, (count as isize - 1) * part.extent);
-                let (low, high) = (first + last.min(0), first + last.max(0) + part.extent);
-                bounds = Some(bounds.map_or((low, high), |(l, h)| (l.min(low), h.max(high))));
-            }
-            if part.size == 0 {
-                continue;
-            }
+        // A part with no data adds nothing, unless the program has set its bounds.
+        let counts = |(_, count, part): &Block| *count > 0 && (part.size > 0 || part.resized);
+        for (offset, count, part) in blocks.into_iter().filter(counts) {
             if whole.size == 0 || whole.element != part.element {
                 whole.element = part.element.filter(|_| whole.size == 0);
             }
             part.each_run(count, |at, len| whole.push(offset + at, len));
             whole.alignment = whole.alignment.max(part.alignment);
+            if part.resized && !whole.resized {
+                (whole.resized, bounds) = (true, None);
+            }
+            if part.resized == whole.resized {
+                let (first, last) = (offset + part.lower, (count as isize - 1) * part.extent);
+                let (low, high) = (first + last.min(0), first + last.max(0) + part.extent);
+                bounds = Some(bounds.map_or((low, high), |(l, h)| (l.min(low), h.max(high))));
+            }
             match whole.parts.last_mut() {
                 Some((before, last)) if Rc::ptr_eq(last, &part) => *before += count,
                 _ => whole.parts.push((count, part)),
@@ -107,9 +108,7 @@ impl Datatype {
         if whole.element.is_some() {
             whole.parts = Vec::new();
         }
-        // Otherwise they come from the data alone, and not from a part's padding or an empty part's place.
-        let (low, high) = bounds.unwrap_or_else(|| whole.span(1));
-        whole.resized = bounds.is_some();
+        let (low, high) = bounds.unwrap_or_default();
         (whole.lower, whole.extent) = (low, high - low);
         whole.padded()
     }

@@ -65,6 +65,7 @@ impl ThreadIo {
             if to == io.me() {
                 // It rolls back with its receiver, so it needs no numbering, keeping or log.
                 io.inbox.push_own(key, bytes);
+                io.own_sends += 1;
                 io.note_news(fx);
                 return Poll::Ready(Ok(()));
             }

@@ -161,6 +161,9 @@ pub struct ThreadIo {
     /// Another of its fibres may yet send it mail. The worker says so before each receive.
     #[serde(skip)]
     pub may_send_itself: bool,
+    /// How many messages it has sent itself since it landed.
+    #[serde(skip)]
+    pub own_sends: u64,
     #[serde(skip)]
     resending: stop::Resending,
     /// Set if it cannot replay. It is saved apart: see [`Self::commits`].
@@ -295,6 +298,7 @@ impl ThreadIo {
             cramped: None,
             is_v1: false,
             may_send_itself: false,
+            own_sends: 0,
             resending: Default::default(),
             commits: None,
         };

@@ -102,6 +102,10 @@ pub(super) struct Fibre {
     pub deadline: Option<Deadline>,
     /// Its last turn ended in a receive that has no timeout, and no fibre has waited for news since.
     pub has_looked_in_vain: bool,
+    /// If it is in such a receive from its own thread, how many messages the thread had sent itself when it last looked.
+    /// It need not be saved, since it sways only answers that are logged, and the fibre soon looks again.
+    #[serde(skip)]
+    pub awaits_own_mail: Option<u64>,
     /// It has given up its turn in the call in hand, to make room for another fibre.
     has_made_way: bool,
     #[serde(skip)]
@@ -230,6 +234,15 @@ impl Fibres {
                 Some(wait) => wait.until_ns.is_none(),
                 None => spins(fibre) || fibre.has_looked_in_vain && !fibre.is_cancelled(),
             })
+    }
+
+    /// Whether each of the others waits for nothing but a fibre, or for mail that its thread has yet to send itself.
+    pub(super) fn others_cannot_send(&self, own_sends: u64) -> bool {
+        let is_stuck = |it: &Fibre| match it.wait {
+            Some(wait) => wait.until_ns.is_none(),
+            None => it.awaits_own_mail == Some(own_sends) && !it.is_cancelled(),
+        };
+        self.expiry_ns.is_none() && self.others.iter().all(|(fibre, _)| is_stuck(fibre))
     }
 
     /// When a timer, or one of the other fibres that `counts`, next needs the turn. It is 0 if one is ready.

@@ -102,12 +102,15 @@ impl Thread {
             true => Some(Duration::ZERO),
             false => (left_ns != Receive::FOREVER).then(|| Duration::from_nanos(left_ns)),
         };
-        self.io.may_send_itself = only_looks && self.behaves_as(Behaviour::V4);
+        let own_sends = (from == Some(self.io.me())).then_some(self.io.own_sends);
+        self.io.may_send_itself = only_looks
+            && self.behaves_as(Behaviour::V4)
+            && own_sends.is_some_and(|it| !self.state.process.fibres.others_cannot_send(it));
         let found = ready(self.io.try_receive(from, port, timeout, fx))?;
 
         let fibres = &mut self.state.process.fibres;
         let deadline = fibres.running.deadline.take();
-        fibres.running.task.now_ns = None;
+        (fibres.running.task.now_ns, fibres.running.awaits_own_mail) = (None, None);
         if spare_time == Some(Duration::ZERO) {
             fibres.leaving = Some(Leaving::ForNow);
         }
@@ -121,6 +124,7 @@ impl Thread {
         }
         if only_looks && matches!(found, Err(MailError::TimedOut)) {
             fibres.running.has_looked_in_vain = is_endless;
+            fibres.running.awaits_own_mail = own_sends.filter(|_| is_endless);
             if left_ns > 0 && !(has_stalled && timeout_ns == Receive::UNTIL_STALLED) {
                 fibres.running.task.receive.has_looked = true;
                 fibres.running.deadline = deadline.map(|it| Deadline { left_ns: None, ..it });
@@ -143,6 +147,7 @@ impl Thread {
     pub(super) fn set_receive_in_hand(&mut self, [at_ns, flags]: [u64; 2]) {
         if self.behaves_as(Behaviour::V3) {
             let fibre = &mut self.state.process.fibres.running;
+            fibre.awaits_own_mail = None;
             fibre.deadline = (at_ns != 0).then_some(Deadline { at_ns, left_ns: None });
             fibre.task.receive =
                 Progress { has_looked: flags & 1 != 0, has_stalled: flags & 2 != 0 };
