@@ -14,4 +14,4 @@
 
 **Options.** Comparing bytes needs the earlier job's file again, which may be large or removed. Comparing modes fails on disks that keep none.
 
-**What the fix broke.** An independent test found that a link which a fetch made for a sibling passed for an edit (`link-by-a-fetch-passes-for-an-edit.py`). The check now asks `relinks` whether such links are all that moved the `ctime`.
+**What the fix broke.** An independent test found that a link which a fetch made for a sibling passed for an edit (`link-by-a-fetch-passes-for-an-edit.py`). The check now asks `relinks` whether such links are all that moved the `ctime`. That was taken for the whole cause, but helps only if the linking job saw the fetched file. If it linked the unfetched one, its fetch puts a new inode under both names and notes no link, so the case is expected to fail. Nothing is lost.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail.
 """Two jobs run after a third. One links its result, and the other removes it. The link that a fetch makes must not withhold the removal.
 
 CONTROL=1 fetches the first job before the others are submitted.
