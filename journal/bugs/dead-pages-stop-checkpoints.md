@@ -23,6 +23,7 @@ a merge could take the room before the write was tried again, a renewal's copy o
 the pages had fitted, and its renewal had not. A commit now makes room for that too, and 120 runs passed.
 On a busy host the coupled job then wedged once in three runs. By arithmetic, merges were at fault: a merge copies pages that the kept checkpoint still needs, so both copies are alive, and a retried save had no room.
 Such a merge now runs only if it leaves room for the whole heap again.
+An independent test then showed that dead pages piled up, and kept another job's input off the disk. So the cache of inputs and large files now have them freed too (`moves/dead-pages-keep-other-jobs-waiting.py`).
 
 **Cost.** None until a disk is full. Then the write waits while indexes are read and holes punched, and merges are put off until the next save. The journal has one more kind of change, which no earlier release reads.
 

@@ -6,7 +6,7 @@
 //! refused with [`Refusal::Disk`] may have had one.
 
 use crate::table::{Change, Table};
-use crate::{Checkpoint, Finished, Saving, ledger::Entry, offload, saving, store::Store};
+use crate::{Checkpoint, Finished, Saving, ledger::Entry, offload, reclaim, saving, store::Store};
 use parking_lot::Mutex;
 use std::{borrow::Cow, collections::BTreeSet, io, ops::Bound, path::Path, sync::Arc};
 use tidewater_model::{Epoch, JobId, ThreadKey};
@@ -166,6 +166,11 @@ impl Chains {
     /// Says whether there was one.
     pub fn drop_outdated_kept(&self, key: ThreadKey, save: Save) -> bool {
         self.store().note(Change::DropKept(key, save))
+    }
+
+    /// Makes room for other files on this disk, out of pages that no checkpoint needs. Says whether there were any.
+    pub fn free_dead_pages(&self) -> bool {
+        reclaim::run_for_others(self.store())
     }
 
     /// The thread's newest checkpoint, unless that is its birth. Later saves do not disturb it.

@@ -48,6 +48,12 @@ pub fn run(store: &Arc<Store>) -> RwLockWriteGuard<'_, ()> {
     turn
 }
 
+/// Gives the blocks back for the disk's other users. Says whether there were any.
+pub fn run_for_others(store: &Arc<Store>) -> bool {
+    let _turn = store.turns.reclaim();
+    !discard_dead_pages(store).is_empty()
+}
+
 /// Frees what needs no room in the journal either, so that its renewal may be tried again.
 pub fn run_for_journal(store: &Arc<Store>) -> RwLockWriteGuard<'_, ()> {
     let turn = store.turns.reclaim();

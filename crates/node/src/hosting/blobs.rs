@@ -267,7 +267,8 @@ impl Library {
     async fn on_failed_copy(node: &Arc<Node>, digest: Digest, error: io::Error) {
         tracing::warn!("cannot store {digest}, and will try again: {error}");
         let sweeper = node.clone();
-        if !spawn_blocking(move || sweeper.library.make_room()).await.unwrap_or(false)
+        let make_room = move || sweeper.library.make_room() || sweeper.chains.free_dead_pages();
+        if !spawn_blocking(make_room).await.unwrap_or(false)
             && let Some(session) = &*node.session.lock()
         {
             _ = node.library.unstorable.send((digest, error.to_string()));

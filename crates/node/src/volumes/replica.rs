@@ -27,7 +27,11 @@ pub async fn begin(
     let reserve_bytes = LEAST_RESERVE_BYTES + 2 * charged_bytes.unwrap_or(0);
     let open = move |node: &Arc<Node>| {
         let has_room = || node.volumes.has_room(bytes, reserve_bytes, checkpoint_bytes);
-        match bytes == 0 || has_room()? || node.library.make_room() && has_room()? {
+        let fits = bytes == 0
+            || has_room()?
+            || node.library.make_room() && has_room()?
+            || node.chains.free_dead_pages() && has_room()?;
+        match fits {
             true => node.volumes.writer(name),
             false => Err(io::ErrorKind::StorageFull.into()),
         }

@@ -2,7 +2,7 @@
 
 use super::Scene;
 use super::channel::{events, frames};
-use crate::support::{launch, programs::behave, until};
+use crate::support::{launch, programs::behave, system::cpu_time, until};
 use rustix::process::{Pid, Signal, kill_process};
 use std::time::Duration;
 use tidewater_client::Launch;
@@ -57,6 +57,9 @@ fn a_worker_that_will_not_stop_is_killed_so_one_cancel_ends_its_job() {
     let scene = Scene::start();
     let job = scene.attack(&["spin"]);
     scene.cluster.lines(job, 1);
+    // It still obeys for a moment after that line.
+    let spins = |&pid: &u32| cpu_time(pid) > Duration::from_secs(1);
+    until("it has begun to spin", || scene.workers(job).iter().any(spins));
     scene.cluster.client().cancel(job).unwrap();
     assert!(scene.has_logged(&format!("the worker of job {job} did not stop thread 0 in time")));
     scene.assert_unharmed();
