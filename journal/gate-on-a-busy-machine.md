@@ -44,6 +44,20 @@ Nodes that offer all their cores are due just what those had left, so their case
 - A case that is expected to fail may say that its trigger `missed`. A crash of the case still fails the run.
 - No step is stopped as hung before four times its saved time. `many-commands` needs that, since a case's limit is 600 s.
 
+## A whole run on a crowded machine
+
+The suite ran once before these changes, beside builds and other tests, at a load of 100 to 250 on 32 cores. It took 88 minutes, and 22 steps of 1,347 failed or could not tell.
+
+| steps | cause | what was done |
+|---|---|---|
+| seven of the audit's shares, six of `cases/shares`, two of `cases/starved` | Other programs had their cores. | The new judge. |
+| `faults/once-unfair`, `faults/new-seed` | The same: workers queued for cores, and the kernel ignores weights. Only P4 broke. | Nothing. Campaigns need their cores to themselves. |
+| `rust/cli/cluster/sharing` | The same, by inference: one job had 0.255 of 0.3 CPUs. | Nothing. It still takes the offered CPUs as given. |
+| `mail/mail-past-quota` | [The product](bugs/moved-mail-past-quota.md). | Fixed. |
+| `security/output-passes-storage` | Its setup had a deadline. | As above. |
+| `scale/storm-of-moves-deadlocks` | A node had 61 kernel threads, where 60 are allowed and 42 to 47 are usual. Two thirds are for calls to the disk, so slow syncs are the likely cause. | It has a disk of its own. |
+| `rust/cli/cluster/controllers` | A lease lapsed for 17 ms, and a job that was still spawning passed its deadline. Crowding is inferred. | Nothing. |
+
 ## What an independent review left
 
 - The excuse asks only that time was taken from the step's cores, and not that a worker met the thief. With 30% taken, weights of 4 and 1 can pass at 2.2 to 1.
