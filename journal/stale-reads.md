@@ -26,7 +26,7 @@ A read that is in a race with a change may be failed, but only if its rank has h
 At first only reading the user's own copy did. A tester got old bytes with status 0 by appending first, by renaming the file, and through a link that another rank had changed.
 Now a rank's copy stands for the file that it began as, and giving a file another name reads it. `stat`, `access` and following a link count too, unless the rank changes that path itself:
 Fortran and `fopen` ask before they append, and ranks that append in turn have always been right.
-[Later](bugs/stale-file-is-used-unnoticed.md), opening a file, seeking its end and listing its folder came to count too.
+[Later](bugs/stale-file-is-used-unnoticed.md), opening a file and seeking its end came to count too.
 
 ## A rewrite with the same bytes
 

@@ -6,10 +6,11 @@
 
 **Cause.** No [note](../stale-reads.md) went to a spawned thread, and those three calls did not count as uses.
 
-**Fix.** Spawned threads get notes and pass them on. `open` counts as a look, unless it has `O_CREAT` without `O_EXCL`, and so does a seek from the end, unless the file is open only to append. A folder's `.` stands for its listing, which changes when a rank sends a message while one of the user's names is gone from it.
+**Fix.** Spawned threads get notes and pass them on. `open` counts as a look, unless it has `O_CREAT` without `O_EXCL`, and so does a seek from the end, unless the file is open only to append.
 
-**Options.** Counting every change of a file against its folder's listing would fail any Python rank that imports after a rewrite. Comparing a listing with a removed file's first change would fail a job that rewrites, lists and only then removes.
+**Options.** Listings were counted too, against any removal of one of the user's names from the folder, and that was undone. An independent test showed that it failed an ordinary rerun, whose first rank removes the old result before all look for their inputs (`unrelated-removal-fails-a-listing.py`).
+Counting every change of a file against its folder's listing would fail any Python rank that imports after a rewrite. Comparing a listing with a removed file's first change would fail a job that rewrites, lists and only then removes.
 
-**Test.** `tests/cases/changes/stale-file-is-used-unnoticed.py`. A `chmod`, and an order that rests on a sender's end, are still open: `stale-mode-or-silent-end-goes-unnoticed.py`.
+**Test.** `tests/cases/changes/stale-file-is-used-unnoticed.py`. A listing, a `chmod`, and an order that rests on a sender's end, are still open: `stale-mode-or-silent-end-goes-unnoticed.py`.
 
-**Cost.** After a change, one more message of 24 bytes on each stream to or from a spawned thread. A job fails if a rank lists a folder after another's removal from it, even if the name is of no use to it, as in a late Python import.
+**Cost.** After a change, one more message of 24 bytes on each stream to or from a spawned thread.

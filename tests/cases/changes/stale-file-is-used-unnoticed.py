@@ -4,7 +4,6 @@
 - relay: the message passes through a spawned thread.
 - open: it tests for a removed file by opening it, as for a flag or a lock.
 - size: it takes the length by `lseek`, as `fseek` and `ftell` do.
-- list: it lists the folder from which the file was removed.
 
 It succeeds if it lists a folder in which the file was removed and `remade`, or leaves the file `unused` after opening it to append."""
 from pathlib import Path
@@ -14,7 +13,7 @@ from rig import SCRATCH, Cluster, build, verdict
 RIGHT = {"remade": "1", "unused": "opened"}
 program, wrong = build(Path(__file__).with_name("stale.c")), []
 with Cluster(nodes=2, cpus=1) as cluster:
-    for way in ["relay", "open", "size", "list", *RIGHT]:
+    for way in ["relay", "open", "size", *RIGHT]:
         (SCRATCH / way / "d").mkdir(parents=True)
         (SCRATCH / way / "d/f").write_text("old")
         status, out, err = cluster.call("run", "-n", 2, program, "--", way, cwd=SCRATCH / way, limit=180)

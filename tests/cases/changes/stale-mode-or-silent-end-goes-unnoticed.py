@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A rank gets an old answer about one of your files, with status 0, if another has changed only its `mode`, or if it learns of a
-change only by hearing that the other has `ended`. A `chmod` does not tick the logical clock, and a rank's end carries no note of it."""
+change only by hearing that the other has `ended`. A `chmod` does not tick the logical clock, and a rank's end carries no note of it.
+It does too if it should `list` a folder from which the other has removed the file, since a listing counts as no use."""
 # Expected to fail.
 from pathlib import Path
 
@@ -8,7 +9,7 @@ from rig import SCRATCH, Cluster, build, missed, verdict
 
 program, wrong = build(Path(__file__).with_name("stale.c")), []
 with Cluster(nodes=2, cpus=1) as cluster:
-    for way, native in {"mode": "600", "ended": "newer"}.items():
+    for way, native in {"mode": "600", "ended": "newer", "list": "0"}.items():
         (SCRATCH / way / "d").mkdir(parents=True)
         (SCRATCH / way / "d/f").write_text("old")
         (SCRATCH / way / "d/f").chmod(0o644)

@@ -75,18 +75,11 @@ impl Worker {
         let stale = listing.order.stale_reads(target.task).find(|it| {
             let change = listing.change((target.task, it.writer), it.name);
             // It may have been renamed back.
-            it.listed_folder().is_some() || change.is_some_and(|change| {
+            change.is_some_and(|change| {
                 !matches!(&change.edit, Edit::Kept { version, .. } if change.was == Some(tidewater_model::changes::Base::File(*version)))
             })
         });
         stale.map_or(Ok(()), |it| {
-            if let Some(folder) = it.listed_folder() {
-                return Err(Error::Refused(format!(
-                    "rank {} listed the old {folder:?}, from which another rank, {}, had removed a name; each rank changes its own \
-                     copy of a folder, so list it first, or remove the name later",
-                    it.reader.0, it.writer.0
-                )));
-            }
             Err(Error::Refused(format!(
                 "rank {} read the old {:?}, which another rank, {}, had changed; each rank changes its own copy of a file, \
                  so send the new contents in a message",

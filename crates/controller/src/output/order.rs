@@ -22,13 +22,6 @@ pub struct StaleRead<'a> {
     pub writer: ThreadId,
 }
 
-impl StaleRead<'_> {
-    /// The folder, if it is a listing that has a name which was removed.
-    pub fn listed_folder(&self) -> Option<&str> {
-        self.name.strip_suffix("/.").or((self.name == ".").then_some("."))
-    }
-}
-
 impl Order {
     pub(super) fn note_change(&mut self, (task, thread): Author, name: String, time: u64) {
         self.changes.entry((task, name)).or_default().push((thread, time));

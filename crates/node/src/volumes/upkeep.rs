@@ -105,6 +105,8 @@ async fn report_damage(node: &Node) -> Option<()> {
 }
 
 async fn ask_fates(node: &Node, names: &[VolumeName]) -> Option<Vec<(VolumeName, Fate)>> {
+    // The leader answers for this node's name, and only by joining does it learn that this folder goes with that.
+    node.session.lock().as_ref()?;
     match node.ask_of_volumes(VolumeQuestion::Fates(names.to_vec())).await {
         VolumeReply::Fates(fates) => Some(names.iter().copied().zip(fates).collect()),
         _ => None,

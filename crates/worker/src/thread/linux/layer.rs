@@ -48,7 +48,6 @@ impl Thread {
             && let Some(node) = self.state.process.tree.made.get(path).cloned()
         {
             self.note_change_for_ranks(&node);
-            self.note_leaving_for_ranks(path);
         }
         Ok(())
     }

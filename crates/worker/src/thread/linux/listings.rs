@@ -61,7 +61,6 @@ impl Thread {
             return fail(libc::ENOENT);
         }
         self.require_names(&folder)?;
-        self.note_listing_for_ranks(&folder);
         let all = self.sorted_names(&folder);
         let key = self.state.process.descriptors.key(descriptor)?;
         let (inode, begins) = (

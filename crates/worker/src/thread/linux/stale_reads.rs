@@ -6,11 +6,11 @@
 //!
 //! Invariant: all of this follows from the rank's calls and messages, so a replay repeats it.
 
-use super::tree::{self, Node, delivered_name};
+use super::tree::{Node, delivered_name};
 use crate::thread::{Outcome, Thread, ready};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_model::{ThreadId, workspace::Entry, workspace::child};
+use tidewater_model::{ThreadId, workspace::Entry};
 use tidewater_protocol::thread_io::{Effects, Envelope};
 use tidewater_protocol::wire::control::Stream;
 
@@ -27,7 +27,7 @@ pub(super) struct Order {
     heard: u64,
     /// The receivers and ports that have had a note of `now`.
     told: BTreeSet<(ThreadId, u64)>,
-    /// By each one's path in the view, when it was first changed. A folder's `.` stands for its listing, which a removal changes.
+    /// By each one's path in the view, when it was first changed.
     changes: BTreeMap<String, u64>,
     /// What had been heard when its bytes were last read, or given another name.
     reads: BTreeMap<String, u64>,
@@ -35,8 +35,6 @@ pub(super) struct Order {
     looks: BTreeMap<String, u64>,
     /// The paths of the files whose bytes the rank's own began with.
     copies: BTreeMap<u64, String>,
-    /// The view's names that may have gone since the last message. One that is back by the next changes no listing.
-    leaving: BTreeSet<String>,
 }
 
 impl Order {
@@ -94,31 +92,6 @@ impl Thread {
         }
     }
 
-    /// The thread is about to replace, rename or remove this name.
-    pub(super) fn note_leaving_for_ranks(&mut self, path: &str) {
-        if self.is_one_of_several_ranks() && self.state.process.tree.hidden.contains(path) {
-            self.order().leaving.insert(path.into());
-        }
-    }
-
-    fn note_removals(&mut self) {
-        for path in std::mem::take(&mut self.order().leaving) {
-            if !self.state.process.tree.made.contains_key(&path) {
-                self.order().change(child(&tree::join(&path, ".."), "."));
-            }
-        }
-    }
-
-    pub(super) fn note_listing_for_ranks(&mut self, folder: &str) {
-        let heard = self.order().heard;
-        if heard > 0
-            && self.is_one_of_several_ranks()
-            && self.view().is_some_and(|view| self.may_change(folder, view))
-        {
-            self.order().reads.insert(child(folder, "."), heard);
-        }
-    }
-
     pub(super) fn note_copy_for_ranks(&mut self, node: &Node, copy: u64) {
         let path = self.shared_path(node);
         self.order().copies.extend(path.map(|it| (copy, it)));
@@ -157,9 +130,6 @@ impl Thread {
         port: u64,
         fx: &mut Effects,
     ) -> Outcome<()> {
-        if !self.order().leaving.is_empty() {
-            self.note_removals();
-        }
         let now = self.order().now;
         if now == 0 || to == self.io.me() || self.order().told.contains(&(to, port)) {
             return Ok(());
