@@ -1,18 +1,20 @@
 //! Gets one request answered by whichever controller leads.
 //!
 //! Invariant: a controller is believed only if the cluster's authority certified it as one. Its
-//! host name plays no part, so it can be reached by any address, or through a tunnel.
+//! host name plays no part, so it can be reached by any address, or through a tunnel. Every request
+//! says how many controllers the config lists, so that a lone one does not answer for three.
 
 use crate::{Config, Error, tcp::Dialler};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
+    collections::BTreeSet,
     fmt::Display,
     sync::Arc,
     sync::atomic::{AtomicU32, AtomicUsize, Ordering},
     thread,
     time::{Duration, Instant},
 };
-use tidewater_model::api::{ATTEMPT_HEADER, CONTROLLER_NAME, Problem};
+use tidewater_model::api::{ATTEMPT_HEADER, CONTROLLER_NAME, CONTROLLERS_HEADER, Problem};
 use ureq::{
     Agent, AsSendBody, Body,
     http::{Method, Request, Response, StatusCode, Uri, header},
@@ -47,6 +49,8 @@ pub struct Client {
 pub(crate) struct Controller {
     url: String,
     authorization: String,
+    /// How many controllers the config lists.
+    listed: usize,
     agent: Agent,
     /// What is being attempted.
     request: RequestId,
@@ -237,6 +241,7 @@ impl Controller {
             url: url.into(),
             request: RequestId::default(),
             authorization: format!("Bearer {}", config.token.trim()),
+            listed: BTreeSet::from_iter(&config.controllers).len(),
             agent: Agent::with_parts(settings.build(), connector, ConnectTo(uri)),
         })
     }
@@ -272,6 +277,7 @@ impl Controller {
         let request = request
             .uri(format!("https://{CONTROLLER_NAME}/v1/{path}"))
             .header(header::AUTHORIZATION, &self.authorization)
+            .header(CONTROLLERS_HEADER, self.listed)
             .body(body)
             .map_err(|error| Error::Invalid(format!("cannot make the request: {error}")))?;
         let request = self.agent.configure_request(request).timeout_per_read(Some(silence));

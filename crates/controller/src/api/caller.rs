@@ -20,7 +20,7 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::JobRef;
+use tidewater_model::{JobRef, api::CONTROLLERS_HEADER};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The holder of a valid token, who has reached the leader.
@@ -148,6 +148,7 @@ impl FromRequestParts<Arc<Controller>> for Caller {
         // Hashes are compared, so how long that takes says nothing about a token.
         let token = TokenHash::of(token.ok_or(Error::UnknownToken)?);
         let leader = controller.leader()?;
+        check_not_a_stray(request, controller)?;
         let connection = request.extensions.get::<Arc<Connection>>();
         let (scope, limits) = match token == controller.admin_token {
             true => (Scope::Admin, None),
@@ -190,6 +191,21 @@ impl FromRequestParts<Arc<Controller>> for Caller {
             slot,
             is_preparing: false,
         })
+    }
+}
+
+/// A head that is started without its flags founds a cluster of its own, with the same authority and
+/// administrator. Only the client knows that there should be three. Two addresses may be one controller's.
+fn check_not_a_stray(request: &Parts, controller: &Controller) -> Result<()> {
+    let listed = request.headers.get(CONTROLLERS_HEADER);
+    match listed.and_then(|value| value.to_str().ok()?.parse::<usize>().ok()) {
+        Some(listed @ 3..) if controller.store.others().next().is_none() => {
+            Err(Error::Unavailable(format!(
+                "this controller runs alone, and the client's config lists {listed}; empty its \
+                 folder and start it with --peers and --etcd, or list only it in the config"
+            )))
+        }
+        _ => Ok(()),
     }
 }
 
