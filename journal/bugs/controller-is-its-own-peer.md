@@ -8,7 +8,7 @@
 
 **Fix.** It also leaves out any name that resolves to the address on which it listens.
 
-**What is left.** A name that reaches it only through address translation, or that does not resolve as it starts, must still be spelt as in `--advertise`.
+**What is left.** A name that reaches it only through address translation, or that does not resolve as it starts, needed [another fix](translated-address-counts-a-disk-twice.md).
 
 **Test.** `tests/cases/control/controller-is-its-own-peer.py`.
 

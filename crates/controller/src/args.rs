@@ -97,13 +97,18 @@ impl Args {
     /// A controller that did not know of the others would confirm output on too few disks, and take
     /// what only they hold for lost.
     pub(crate) fn check_peers(&self, own_address: &str) -> anyhow::Result<()> {
-        let (known, least) = (self.others(own_address).len() + 1, self.etcd.len().max(2));
+        let (known, least) = (self.others(own_address).len() + 1, self.least_controllers());
         ensure!(
             self.etcd.is_empty() || known >= least,
             "--etcd is for at least {least} controllers, and this one knows of {known}; list them \
              all in --peers"
         );
         Ok(())
+    }
+
+    /// With `--etcd`.
+    pub(crate) fn least_controllers(&self) -> usize {
+        self.etcd.len().max(2)
     }
 
     /// The other controllers, each once. This one may be among `--peers` under any name that leads to it.

@@ -51,7 +51,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use state::Settings;
 use std::sync::Arc;
 use std::time::Duration;
-use store::Store;
+use store::{Others, Store};
 use tidewater_catalog::Catalog;
 use tidewater_transport::{Credentials, Endpoint, Options, Role};
 use tokio::net::TcpListener;
@@ -103,7 +103,8 @@ async fn run(args: Args, on_start: impl FnOnce(&Arc<Controller>)) -> anyhow::Res
         .await
         .with_context(|| format!("cannot listen for clients on {}", args.http))?;
     let address = args.address(endpoint.local_addr())?;
-    let store = Store::open(&args.dir, endpoint.clone(), address.clone(), args.others(&address))
+    let others = Others::new(args.others(&address), args.least_controllers() - 1);
+    let store = Store::open(&args.dir, endpoint.clone(), address.clone(), others)
         .with_context(|| format!("cannot open the store in {}", args.dir.display()))?;
     args.check_peers(&address)?;
     let catalog = open_catalog(&args, &credentials, &store).await?;

@@ -2,7 +2,7 @@
 
 use crate::store;
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::lineage::{ClusterId, Position};
+use tidewater_protocol::lineage::Position;
 use tidewater_protocol::wire::cell::{Question, Round, Sender};
 use tidewater_protocol::wire::control::Reply;
 
@@ -10,7 +10,7 @@ use tidewater_protocol::wire::control::Reply;
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     /// Answered with a [`store::Reply`]. It is refused unless the asker's cluster is the store's.
-    Store(Option<ClusterId>, store::Request),
+    Store(store::Asker, store::Request),
     /// Answered with the [nodes](crate::reach::Names) that are asking, if this one could lead them.
     Callers,
     /// Answered with a [`RoundAnswer`](tidewater_protocol::wire::cell::RoundAnswer).

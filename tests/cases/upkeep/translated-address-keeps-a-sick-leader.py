@@ -1,12 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """One controller's disk of three that takes no writes holds up nothing, since that leader gives way (OPERATIONS).
 
-Trigger: the heads reach one another, and themselves, through translated addresses, which `--peers` lists. Relays stand in for the translation.
-`health` is content. Then the leader's syncs begin to fail. It never gives way, so no job can print or end until it is killed.
-
-Cause: `Args::others` (crates/controller/src/args.rs) leaves out of `--peers` only what resolves to the address on which it listens, so each head
-counts four controllers, and its own disk twice. `Store::outage` (store/outage.rs) then wants three writable others, of which it is one itself.
+The heads reach one another, and themselves, through translated addresses, which `--peers` lists. Relays stand in for the translation.
+Each must count three controllers, and not four with its own disk twice. The leader's syncs begin to fail, and a job that prints must still end.
 
 With CONTROL=1 each head has its translated address in `--advertise`."""
 import select
@@ -14,7 +10,7 @@ import socket
 import subprocess
 import threading
 
-from rig import SCRATCH, Cluster, missed, verdict
+from rig import SCRATCH, Cluster, until, verdict
 from upkeep_rig import CONTROL, await_health, leader
 
 
@@ -49,9 +45,5 @@ with cluster:
     index = leader(cluster)
     job = cluster.detach("--with=sleep", "bash", "--", "-c", "for i in {1..10}; do echo $i; sleep 0.5; done")
     (SCRATCH / f"sick{index}").touch()
-    if cluster.call("wait", job, limit=35)[0] == 0:
-        verdict(True, "the job ended although the leader's disk failed")
-    waiting = [it["waiting"] for it in cluster.listing("jobs") if it["id"] == job]
-    leader(cluster) == index or missed("the leader has changed, and the job is only slow")
-    cluster.kill(f"head{index}")
-    verdict(False, f"the sick leader still led after 35 s, and the job said {waiting}; once it was killed the job had status {cluster.call('wait', job)[0]}")
+    has_ended = until(lambda: cluster.call("wait", job)[0] == 0, 120)
+    verdict(has_ended, f"the leader's disk failed, and the job {'ended' if has_ended else 'did not end'}")

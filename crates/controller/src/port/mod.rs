@@ -156,9 +156,9 @@ impl Call {
                 let controller = self.controller.clone();
                 self.reply_with(async move { controller.nodes_it_could_lead().await });
             }
-            (peers::Request::Store(cluster, request), _) => {
+            (peers::Request::Store(asker, request), _) => {
                 let store = self.controller.store.clone();
-                self.reply_with(async move { store.answer(cluster, request).await });
+                self.reply_with(async move { store.answer(asker, request).await });
             }
         }
     }

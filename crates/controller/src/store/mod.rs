@@ -10,6 +10,7 @@
 mod disk;
 mod drafts;
 pub mod frames;
+mod others;
 mod outage;
 mod room;
 mod survey;
@@ -19,6 +20,7 @@ mod tests;
 
 pub use disk::Upload;
 pub use drafts::{DraftKey, KeptDraft};
+pub use others::Others;
 pub use survey::{Standing, Survey};
 
 use crate::identity::Identity;
@@ -53,7 +55,9 @@ pub struct Store {
     drafts: drafts::Drafts,
     endpoint: Endpoint,
     address: String,
-    others: Vec<String>,
+    others: Others,
+    /// Drawn at random as it opens.
+    instance: u64,
     /// Whether the last sweep left nothing lacking.
     whole: AtomicBool,
     /// Whether a sweep has ended, and the last one stored all that the others could give.
@@ -85,6 +89,13 @@ enum Name {
     Output(u64),
 }
 
+/// The store from which a request comes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Asker {
+    cluster: Option<ClusterId>,
+    instance: u64,
+}
+
 /// What one controller asks of another's store.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -113,6 +124,8 @@ pub enum Refusal {
     Lacking(String),
     #[error("{0}")]
     Failed(String),
+    #[error("an address in --peers leads back to this controller")]
+    Itself,
 }
 
 /// Every controller has answered, and none has the item.
@@ -139,12 +152,12 @@ impl Store {
         dir: &Path,
         endpoint: Endpoint,
         address: String,
-        others: Vec<String>,
+        others: Others,
     ) -> io::Result<Self> {
         let (whole, caught_up, is_hung, is_failing) = Default::default();
         let identity = Identity::open(dir)?;
         let mut disk = Disk::open(dir)?;
-        disk.is_alone = others.is_empty();
+        disk.is_alone = others.iter().next().is_none();
         Ok(Self {
             identity,
             disk,
@@ -152,6 +165,7 @@ impl Store {
             endpoint,
             address,
             others,
+            instance: rand::random(),
             whole,
             caught_up,
             is_hung,
@@ -161,7 +175,12 @@ impl Store {
     }
 
     pub fn others(&self) -> impl Iterator<Item = &str> {
-        self.others.iter().map(String::as_str)
+        self.others.iter()
+    }
+
+    /// How many controllers are a majority.
+    fn majority(&self) -> usize {
+        self.others().count().div_ceil(2) + 1
     }
 
     pub fn blobs(&self) -> &Blobs {
@@ -181,13 +200,13 @@ impl Store {
     /// Returns once a majority of the controllers hold the item, this one among them.
     pub async fn secure(self: &Arc<Self>, item: Item) -> io::Result<()> {
         self.hold(item).await?;
-        let ask = |other: &String| {
-            let (store, other) = (self.clone(), other.clone());
+        let ask = |other: &str| {
+            let (store, other) = (self.clone(), other.to_owned());
             let hold = Request::Hold { item, source: self.address.clone() };
             tokio::spawn(async move { store.ask(&other, hold, COPY_PATIENCE).await })
         };
-        let mut replies = FuturesUnordered::from_iter(self.others.iter().map(ask));
-        let (mut needed, mut troubles) = (self.others.len().div_ceil(2), Vec::new());
+        let mut replies = FuturesUnordered::from_iter(self.others().map(ask));
+        let (mut needed, mut troubles) = (replies.len().div_ceil(2), Vec::new());
         while needed > 0 {
             match replies.next().await.transpose()? {
                 Some(Ok(_)) => needed -= 1,
@@ -295,9 +314,12 @@ impl Store {
         Ok(())
     }
 
-    pub async fn answer(self: &Arc<Self>, asker: Option<ClusterId>, request: Request) -> Reply {
+    pub async fn answer(self: &Arc<Self>, asker: Asker, request: Request) -> Reply {
+        if asker.instance == self.instance {
+            return Err(Refusal::Itself);
+        }
         let refuse = |why| Refusal::Failed(format!("{}: {why}", self.address));
-        self.identity.accept(asker).map_err(refuse)?;
+        self.identity.accept(asker.cluster).map_err(refuse)?;
         let answer = match request {
             Request::Hold { item, source } => {
                 self.hold_from(item, Some(&source)).await.map(|()| Bytes::new())
@@ -433,9 +455,16 @@ impl Store {
 
     /// Any failure is `NotFound`: to the asker, that controller has nothing.
     async fn ask(&self, other: &str, request: Request, patience: Duration) -> io::Result<Bytes> {
-        let request = peers::Request::Store(self.identity.cluster(), request);
+        if self.others.is_itself(other) {
+            return Err(io::Error::new(ErrorKind::NotFound, Refusal::Itself));
+        }
+        let asker = Asker { cluster: self.identity.cluster(), instance: self.instance };
+        let request = peers::Request::Store(asker, request);
         let reply = self.endpoint.call::<Reply>(other, &request, patience).await;
         let reply = reply.map_err(|error| Refusal::Failed(error.to_string())).flatten();
+        if let Err(Refusal::Itself) = reply {
+            self.others.note_itself(other);
+        }
         reply.map_err(|trouble| io::Error::new(ErrorKind::NotFound, trouble))
     }
 }

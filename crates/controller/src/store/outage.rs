@@ -66,8 +66,8 @@ impl Store {
 
     /// For the leader. Returns why it should give way.
     pub async fn outage(self: &Arc<Self>) -> String {
-        let (majority, mut failures) = (self.others.len().div_ceil(2) + 1, 0);
-        if self.others.len() < majority {
+        let mut failures = 0;
+        if self.others().count() < self.majority() {
             return std::future::pending().await;
         }
         loop {
@@ -77,7 +77,9 @@ impl Store {
                 continue;
             };
             failures += 1;
-            if failures >= FAILURES_IN_A_ROW && self.count_writable_others().await >= majority {
+            if failures >= FAILURES_IN_A_ROW
+                && self.count_writable_others().await >= self.majority()
+            {
                 return format!(
                     "giving way, since this disk takes no output and others do: {error}"
                 );

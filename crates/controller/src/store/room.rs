@@ -40,7 +40,7 @@ impl Store {
     pub async fn others_have_room(&self, bytes: u64, digest: Option<Digest>) -> bool {
         let ask = |other| self.ask(other, Request::CheckRoom { bytes, digest }, PATIENCE);
         let willing = join_all(self.others().map(ask)).await.iter().flatten().count();
-        willing > self.others.len().div_ceil(2)
+        willing >= self.majority()
     }
 
     pub(super) async fn check_room(

@@ -15,6 +15,10 @@ struct Peer {
 }
 
 async fn three_peers() -> [Peer; 3] {
+    three_peers_listing(false).await
+}
+
+async fn three_peers_listing(themselves: bool) -> [Peer; 3] {
     let credentials = Authority::generate().unwrap().issue(Role::Controller, "any").unwrap();
     let bind =
         || Endpoint::bind(([127, 0, 0, 1], 0).into(), credentials.clone(), Options::default());
@@ -22,19 +26,21 @@ async fn three_peers() -> [Peer; 3] {
     let addresses = bound.each_ref().map(|(endpoint, _)| endpoint.local_addr().to_string());
     bound.map(|(endpoint, mut incoming)| {
         let (dir, address) = (TempDir::new().unwrap(), endpoint.local_addr().to_string());
-        let others = addresses.iter().filter(|other| **other != address).cloned().collect();
-        let store = Arc::new(Store::open(dir.path(), endpoint, address, others).unwrap());
+        let others =
+            addresses.iter().filter(|other| themselves || **other != address).cloned().collect();
+        let store =
+            Arc::new(Store::open(dir.path(), endpoint, address, Others::new(others, 2)).unwrap());
         let peer = Peer { store: store.clone(), down: Arc::default(), _dir: dir };
         let down = peer.down.clone();
         tokio::spawn(async move {
             while let Some(Inbound::Call { bytes, responder, .. }) = incoming.recv().await {
                 let store = store.clone();
                 if !down.load(SeqCst) {
-                    let Ok(crate::peers::Request::Store(cluster, request)) = decode(&bytes) else {
+                    let Ok(crate::peers::Request::Store(asker, request)) = decode(&bytes) else {
                         panic!("stores ask only for the store")
                     };
                     tokio::spawn(
-                        async move { responder.reply(&store.answer(cluster, request).await) },
+                        async move { responder.reply(&store.answer(asker, request).await) },
                     );
                 }
             }
@@ -85,6 +91,17 @@ async fn nothing_is_secured_without_a_majority_and_what_was_outlives_its_writer(
     assert_eq!(contents(&c.store, segment).await.unwrap(), big);
     c.store.hold(Item::Blob(digest)).await.unwrap();
     assert_eq!(c.store.serve_blob(digest, 0, u32::MAX).unwrap().0, big);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_that_reaches_itself_counts_its_disk_once() {
+    let [a, b, c] = three_peers_listing(true).await;
+    let item = Item::Blob(upload(&a.store, b"bytes"));
+    [&b, &c].iter().for_each(|peer| peer.down.store(true, SeqCst));
+    assert!(a.store.secure(item).await.is_err());
+    assert_eq!(a.store.survey(vec![item], PIECE_PATIENCE).await.controllers, 3);
+    b.down.store(false, SeqCst);
+    a.store.secure(item).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -260,8 +277,14 @@ async fn a_torn_sector_costs_a_lone_controller_only_the_append_that_was_under_wa
     let [peer, ..] = three_peers().await;
     for (lines, is_spare_torn) in (1..12).flat_map(|lines| [(lines, false), (lines, true)]) {
         let dir = TempDir::new().unwrap();
-        let open =
-            || Store::open(dir.path(), peer.store.endpoint.clone(), String::new(), Vec::new());
+        let open = || {
+            Store::open(
+                dir.path(),
+                peer.store.endpoint.clone(),
+                String::new(),
+                Others::new(Vec::new(), 0),
+            )
+        };
         let (store, line) = (open().unwrap(), [7; 1012]);
         let confirmed = (0..lines).fold(EMPTY, |segment, _| append(&store, segment, &[&line]));
         let (path, at) = match is_spare_torn {
