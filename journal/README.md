@@ -183,6 +183,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A 32-bit call ended a job early, with status 0](bugs/32-bit-call-ends-a-job.md)
 - [`A` and `a` replaced each other in a folder that ignores case](bugs/names-that-differ-in-case-replace-each-other.md)
 - [A backup by hard links fails a job](bugs/backup-by-links-fails-a-job.md)
+- [A backup that was restored at new addresses never got a leader](bugs/restore-at-a-new-address.md)
 - [A bare mount point on FUSE was taken for the FUSE mount](bugs/inner-fuse-mount-is-taken-for-the-outer.md)
 - [A blackout just after rot in one etcd member lost confirmed writes](bugs/blackout-just-after-rot.md)
 - [A blank, foreign or old catalog erased checkpoints and output](bugs/blank-or-old-catalog.md)
@@ -207,6 +208,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A child that was lost as its job succeeded delivered older files](bugs/lost-child-delivers-older-files.md)
 - [A child's last line was lost if it had no newline](bugs/unfinished-line-is-lost.md)
 - [A cluster of one machine never checkpointed again once it had known a second](bugs/single-machine-never-again.md)
+- [A controller that reached itself at a translated address counted its disk twice](bugs/translated-address-counts-a-disk-twice.md)
 - [A controller that slept for two weeks deleted every ended job as it woke](bugs/sleeping-controller-forgets-jobs.md)
 - [A controller took itself for one more controller](bugs/controller-is-its-own-peer.md)
 - [A controller's full disk cost an ending job its last lines](bugs/full-controller-costs-an-ending-job-its-lines.md)
@@ -260,6 +262,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A folder with over 64 names below it had one link](bugs/crowded-folder-has-one-link.md)
 - [A hard link to a symbolic link was a copy](bugs/hard-link-to-a-link-is-a-copy.md)
 - [A head that was replaced at a new address left a dead voter](bugs/replaced-head-leaves-a-dead-voter.md)
+- [A head took a running member's place in etcd](bugs/head-takes-anothers-place.md)
 - [A healthy worker was killed while parked threads' pages were queued on a slow link](bugs/parked-threads-kill-their-worker.md)
 - [A holder passed its declared memory with other threads' logs](bugs/logs-pass-the-holder.md)
 - [A holder whose disk hung stopped checkpoints for ever](bugs/hung-disk-stops-checkpoints.md)
@@ -318,6 +321,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A listing returned files that were made during it](bugs/listing-returns-files-made-during-it.md)
 - [A living process had no folder in `/proc`, and the user had no name](bugs/living-process-has-no-proc-folder.md)
 - [A lone controller's disk is the only copy](bugs/lone-controllers-disk-is-the-only-copy.md)
+- [A lone replacement head answered for the cluster](bugs/lone-replacement-answers-for-the-cluster.md)
 - [A lone thread stayed on too small a node](bugs/lone-thread-stays-on-a-small-node.md)
 - [A long log killed its worker](bugs/long-log-kills-the-worker.md)
 - [A long reason crashed the administrator's `jobs`](bugs/long-reason-crashes-the-administrators-listing.md)
@@ -474,7 +478,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A storm of moves deadlocked a node](bugs/storm-of-moves-deadlocks.md)
 - [A stream of short jobs stopped a large cluster's API](bugs/short-jobs-stop-the-leader.md)
 - [A strided MPI type took more memory than its data](bugs/strided-type-outgrows-its-data.md)
-- [A supervisor with old flags blocks a rebuild](bugs/supervisor-with-old-flags-blocks-a-rebuild.md)
+- [A supervisor with old flags blocked a rebuild](bugs/supervisor-with-old-flags-blocks-a-rebuild.md)
 - [A tagged enum had a large message read hundreds of times](bugs/message-is-read-hundreds-of-times.md)
 - [A task that was run again left its old result beside the new](bugs/rerun-leaves-its-old-result.md)
 - [A task that was run again replaced another's result](bugs/rerun-replaces-another-tasks-result.md)

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """head2 is replaced at a new address by the steps in OPERATIONS, and `health` is content. While the operator restarts etcd0 for its new flags,
 the new head loses its disk and comes back. All three machines are up, so the cluster must mend itself.
 With CONTROL=1 etcd1 has been restarted for its new flags already."""
@@ -8,7 +7,7 @@ from rig import Cluster, cannot_tell, until, verdict
 
 with Cluster(nodes=1, heads=3) as cluster:
     def wait_for_health():
-        cluster.call("health", "--wait")[0] == 0 or cannot_tell("health was not content")
+        until(lambda: cluster.call("health", "--wait")[0] == 0, 120) or cannot_tell("health was not content")
 
     def moved(word):
         for port in range(cluster.port + 20, cluster.port + 23):
@@ -28,6 +27,7 @@ with Cluster(nodes=1, heads=3) as cluster:
         stop(cluster, name)
         cluster.start(name)
     wait_for_health()
+    CONTROL or until(lambda: "etcd has a member at 127.0.0.2" in cluster.log("etcd1"), 60)
     stop(cluster, "etcd0")
     until(lambda: cluster.call("tenant", "set", "default", "--weight=2")[0] == 0, 60) or cannot_tell("two members took no write")
     cluster.kill("etcd2")

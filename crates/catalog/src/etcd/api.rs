@@ -30,6 +30,7 @@ rpc! {
     ListMembers => Members, "Cluster/MemberList";
     AddMember => Added, "Cluster/MemberAdd";
     RemoveMember => (), "Cluster/MemberRemove";
+    UpdateMember => (), "Cluster/MemberUpdate";
     PromoteMember => (), "Cluster/MemberPromote";
 }
 
@@ -317,6 +318,8 @@ pub struct ListMembers {
 
 #[derive(Clone, Message)]
 pub struct Members {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
     #[prost(message, repeated, tag = "2")]
     pub members: Vec<Member>,
 }
@@ -341,6 +344,14 @@ pub struct Added {
 pub struct RemoveMember {
     #[prost(uint64, tag = "1")]
     pub id: u64,
+}
+
+#[derive(Clone, Message)]
+pub struct UpdateMember {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+    #[prost(string, repeated, tag = "2")]
+    pub peer_urls: Vec<String>,
 }
 
 #[derive(Clone, Message)]

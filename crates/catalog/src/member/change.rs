@@ -1,4 +1,4 @@
-//! Asks etcd to add, promote or remove a member.
+//! Asks etcd to add, promote, update or remove a member.
 //!
 //! Raft drops such a change, and etcd does not reply, if the leader has not finished applying the
 //! one before. So a change is proposed again while it has no reply. etcd refuses a second copy.

@@ -9,6 +9,7 @@ mod address;
 mod admission;
 mod change;
 mod disk;
+mod place;
 mod process;
 mod quota;
 mod rebuild;

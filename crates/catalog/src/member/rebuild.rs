@@ -106,6 +106,7 @@ impl Supervisor {
     async fn gather_a_majority(&self, etcd: &Client, port: u16) -> Result<()> {
         let half = self.args.members.len() / 2;
         write(etcd).await;
+        self.correct_address(etcd).await;
         tracing::warn!("rebuilding the cluster from this log; the others must reach port {port}");
         *self.rebuilding_port.lock() = Some(port);
         while self.disk.is_alone()? {

@@ -2,22 +2,25 @@
 
 use super::admission::{Admission, Holding, Report, decide, needs_rebuilding};
 use super::change::change_members;
+use super::place::{Instance, Question, instance_at};
 use super::process::{self, Cluster};
 use super::scrub::BadCopy;
-use super::{Args, disk::Disk, quota::Turn};
+use super::{Address, Args, disk::Disk, quota::Turn};
 use crate::etcd::Client;
 use crate::etcd::api::{
     AddMember, ListMembers, Member, Op, PromoteMember, Range, RemoveMember, Txn,
 };
 use anyhow::{Context, Result, ensure};
-use futures::{FutureExt, future::join_all};
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
-use std::iter;
+use serde::de::DeserializeOwned;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
-use tidewater_transport::{Credentials, Endpoint, Inbound, Incoming, Options, Role};
+use tidewater_transport::{
+    Credentials, Endpoint, Inbound, Incoming, Options, Responder, Role, decode,
+};
 use tokio::process::Child;
-use tokio::task::unconstrained;
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 pub(super) const QUORUM: &str = "tidewater/quorum";
@@ -32,12 +35,17 @@ const FREE_WITHIN: Duration = Duration::from_secs(10);
 pub(super) const WATCH_EVERY: Duration = Duration::from_secs(1);
 /// With every machine there and no quorum for this long, resuming has failed.
 const STUCK_AFTER: Duration = Duration::from_secs(15);
+/// Past this many who wait for a reading of the log, a question is dropped.
+const MOST_ASKERS: usize = 1 << 16;
 
 pub(super) struct Supervisor {
     pub args: Args,
     pub disk: Disk,
     pub rebuilding_port: Mutex<Option<u16>>,
     pub turn: Mutex<Turn>,
+    pub instance: Instance,
+    /// The index of a member that etcd has at another address than the flags do, and that address.
+    pub moved: Mutex<Option<(usize, Address)>>,
     credentials: Credentials,
     endpoint: Endpoint,
     /// Every member. This one does not answer while it is stopped or learning.
@@ -62,19 +70,26 @@ pub async fn supervise(args: Args) -> Result<()> {
     let bind = async || Ok(Endpoint::bind(listen, credentials.clone(), Options::default()).await?);
     let (endpoint, incoming) = once_free(bind).await?;
 
-    let (running, rebuilding_port, turn) = Default::default();
+    let (running, rebuilding_port, turn, moved) = Default::default();
     let supervisor = Supervisor {
         args,
         disk,
         rebuilding_port,
         turn,
+        instance: Instance(rand::random()),
+        moved,
         credentials,
         endpoint,
         etcd,
         own_etcd,
         running,
     };
-    tokio::join!(supervisor.answer(incoming), supervisor.keep_running());
+    let (askers, waiting) = mpsc::channel(MOST_ASKERS);
+    tokio::join!(
+        supervisor.answer(incoming, askers),
+        supervisor.keep_reporting(waiting),
+        supervisor.keep_running()
+    );
     Ok(())
 }
 
@@ -91,20 +106,31 @@ async fn once_free<T>(take: impl AsyncFn() -> Result<T>) -> Result<T> {
 }
 
 impl Supervisor {
+    /// Those who want a report go to `askers`, so that no other question waits for the disk.
+    async fn answer(&self, mut incoming: Incoming, askers: mpsc::Sender<Responder>) {
+        while let Some(inbound) = incoming.recv().await {
+            let Inbound::Call { peer, bytes, responder } = inbound else { continue };
+            match decode(&bytes).ok().filter(|_| peer.role == Role::Controller) {
+                Some(Question::Report) => _ = askers.try_send(responder),
+                Some(Question::Instance) => responder.reply(&self.instance),
+                Some(Question::InstanceAt(address)) => {
+                    let endpoint = self.endpoint.clone();
+                    tokio::spawn(async move {
+                        responder.reply(&instance_at(&endpoint, &address).await)
+                    });
+                }
+                None => {}
+            }
+        }
+    }
+
     /// One reading of the log answers all who asked before it began. With a reading for each, a slow
     /// machine would fall ever further behind, answering only those who had given up and asked again.
-    async fn answer(&self, mut incoming: Incoming) {
-        while let Some(first) = incoming.recv().await {
-            let waiting = iter::from_fn(|| unconstrained(incoming.recv()).now_or_never()?);
-            let askers =
-                Vec::from_iter(waiting.chain([first]).filter_map(|inbound| match inbound {
-                    Inbound::Call { peer, responder, .. } if peer.role == Role::Controller => {
-                        Some(responder)
-                    }
-                    _ => None,
-                }));
-            if askers.is_empty() {
-                continue;
+    async fn keep_reporting(&self, mut waiting: mpsc::Receiver<Responder>) {
+        loop {
+            let mut askers = Vec::new();
+            if waiting.recv_many(&mut askers, MOST_ASKERS).await == 0 {
+                return;
             }
             match self.report().await {
                 Ok(report) => askers.into_iter().for_each(|asker| asker.reply(&report)),
@@ -124,11 +150,19 @@ impl Supervisor {
 
     /// One for each member: `None` if it could not be heard.
     pub async fn reports(&self) -> Vec<Option<Report>> {
-        join_all(self.args.members.iter().map(|member| self.report_of(member))).await
+        join_all((0..self.args.members.len()).map(|member| self.ask(member, &Question::Report)))
+            .await
     }
 
-    async fn report_of(&self, member: &super::Address) -> Option<Report> {
-        self.endpoint.call(&member.supervisor(), &(), REQUEST_DEADLINE).await.ok()
+    /// Asks the supervisor of the member with this index.
+    pub async fn ask<R: DeserializeOwned>(&self, member: usize, question: &Question) -> Option<R> {
+        let ask = async |at: &Address| {
+            self.endpoint.call(&at.supervisor(), question, REQUEST_DEADLINE).await.ok()
+        };
+        match ask(&self.args.members[member]).await {
+            None => ask(&self.moved_address(member)?).await,
+            answer => answer,
+        }
     }
 
     pub fn client(&self, urls: &[String]) -> Result<Client> {
@@ -154,23 +188,33 @@ impl Supervisor {
     async fn await_admission(&self, trusted: bool) -> Admission {
         let mut last = None;
         loop {
-            // A read that is not served locally needs a quorum, which cannot include us.
-            let quorum = timeout(QUORUM_DEADLINE, self.etcd.call(&Range::key(QUORUM))).await;
-            let reports: Vec<Option<Report>> = match quorum {
-                Ok(_) => Vec::new(),
-                Err(_) => self.reports().await,
-            };
-            let has_log = |report: Report| matches!(report.holding, Holding::Log(_));
-            match decide(self.args.index, quorum.is_ok(), &reports) {
-                Admission::Wait(_) if trusted && reports[self.args.index].is_some_and(has_log) => {
-                    return Admission::Resume;
-                }
+            match self.admission(trusted).await {
                 Admission::Wait(why) if last.replace(why) != Some(why) => {
                     tracing::info!("not starting etcd yet: {why}");
                 }
                 Admission::Wait(_) => {}
                 admission => return admission,
             }
+        }
+    }
+
+    async fn admission(&self, trusted: bool) -> Admission {
+        if let Err(why) = self.check_place().await {
+            sleep(POLL).await;
+            return Admission::Wait(why);
+        }
+        // A read that is not served locally needs a quorum, which cannot include us.
+        let quorum = timeout(QUORUM_DEADLINE, self.etcd.call(&Range::key(QUORUM))).await;
+        let reports: Vec<Option<Report>> = match quorum {
+            Ok(_) => Vec::new(),
+            Err(_) => self.reports().await,
+        };
+        let has_log = |report: Report| matches!(report.holding, Holding::Log(_));
+        match decide(self.args.index, quorum.is_ok(), &reports) {
+            Admission::Wait(_) if trusted && reports[self.args.index].is_some_and(has_log) => {
+                Admission::Resume
+            }
+            admission => admission,
         }
     }
 
@@ -185,6 +229,7 @@ impl Supervisor {
             }
             Admission::Join { member, port } => {
                 let mut urls = vec![self.args.members[member].url(port)];
+                urls.extend(self.moved_address(member).map(|moved| moved.url(port)));
                 urls.extend(self.args.members.iter().map(|member| member.client_url()));
                 with_rebuilder = self.client(&urls)?;
                 &with_rebuilder
@@ -263,9 +308,10 @@ impl Supervisor {
                 self.keep_checking().await
             };
             // The copy that it was sent may be past the quota, and then even its first write needs room.
+            let upkeep = join(self.keep_room(&self.own_etcd), self.correct_address(&self.own_etcd));
             tokio::select! {
                 failure = vote => failure,
-                never = self.keep_room(&self.own_etcd) => match never {},
+                (never, ()) = upkeep => match never {},
             }
         };
         tokio::select! {
@@ -327,7 +373,10 @@ impl Supervisor {
             sleep(WATCH_EVERY).await;
             let quorum = timeout(WATCH_EVERY, etcd.call(&Range::key(QUORUM))).await;
             let reports: Option<Vec<Report>> = match quorum {
-                Ok(_) => None,
+                Ok(_) => {
+                    self.note_move(etcd).await;
+                    None
+                }
                 Err(_) => self.reports().await.into_iter().collect(),
             };
             let reports = reports.filter(|all| all.iter().all(|one| one.rebuilding_port.is_none()));
@@ -450,6 +499,8 @@ pub(super) async fn members(etcd: &Client) -> Vec<Member> {
 #[test]
 fn released_format_on_the_wire() {
     tidewater_schema::Format::default()
+        .root::<Question>("Question")
+        .root::<Instance>("Instance")
         .root::<Report>("Report")
         .assert_speaks_released("wire-supervisors", tidewater_transport::WIRE_VERSION);
 }

@@ -169,8 +169,8 @@ impl Cluster {
         let (endpoint, _) = bind.await.unwrap();
         let Address { host, supervisor_port, .. } = &self.addresses[member];
         let address = format!("{host}:{supervisor_port}");
-        // The first byte of a report will do.
-        async move |patience| endpoint.call::<u8>(&address, &(), patience).await.is_ok()
+        // The first kind of question is for a report, whose first byte will do.
+        async move |patience| endpoint.call::<u8>(&address, &0_u8, patience).await.is_ok()
     }
 
     pub fn is_joining(&self, member: usize) -> bool {
