@@ -10,7 +10,7 @@ use std::{
     collections::BTreeSet,
     fmt::Display,
     sync::Arc,
-    sync::atomic::{AtomicU32, AtomicUsize, Ordering},
+    sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering},
     thread,
     time::{Duration, Instant},
 };
@@ -54,6 +54,17 @@ pub(crate) struct Controller {
     agent: Agent,
     /// What is being attempted.
     request: RequestId,
+    round: Arc<Round>,
+}
+
+/// One try of each controller.
+#[derive(Default)]
+struct Round {
+    /// The round before met no controller but one that runs alone, which may therefore answer.
+    expects_no_other: bool,
+    met_lone: AtomicBool,
+    /// One has said that it does not lead, or may only be slow.
+    met_other: AtomicBool,
 }
 
 /// Names one request through all its attempts, so that the leader refuses an earlier one that arrives after a later.
@@ -145,15 +156,22 @@ impl Client {
     ) -> Result<T, Error> {
         let began = Instant::now();
         let (mut failing_since, mut timed_out) = (None, false);
-        let mut backoff = FIRST_BACKOFF;
+        let (mut backoff, mut expects_no_other) = (FIRST_BACKOFF, false);
         loop {
+            let round = Arc::new(Round { expects_no_other, ..Round::default() });
             let first = self.leader.load(Ordering::Relaxed);
             let mut attempts = Vec::new();
             for index in (0..self.controllers.len()).map(|n| (first + n) % self.controllers.len()) {
-                let controller =
-                    &Controller { request: request.clone(), ..self.controllers[index].clone() };
+                let controller = &Controller {
+                    request: request.clone(),
+                    round: round.clone(),
+                    ..self.controllers[index].clone()
+                };
                 let outcome = attempt(controller);
-                timed_out |= matches!(outcome, Err(Failure::Timeout(_)));
+                if matches!(outcome, Err(Failure::Timeout(_))) {
+                    timed_out = true;
+                    round.met_other.store(true, Ordering::Relaxed);
+                }
                 let outcome = match outcome {
                     Ok(value) => Ok(value),
                     Err(Failure::Final(error)) => Err(error),
@@ -164,6 +182,11 @@ impl Client {
                 };
                 self.leader.store(index, Ordering::Relaxed);
                 return outcome;
+            }
+            expects_no_other = !round.met_other.load(Ordering::Relaxed);
+            if expects_no_other && !round.expects_no_other && round.met_lone.load(Ordering::Relaxed)
+            {
+                continue;
             }
             if failing_since.get_or_insert_with(Instant::now).elapsed() >= self.patience {
                 let attempts = attempts.join("; ");
@@ -240,6 +263,7 @@ impl Controller {
         Ok(Self {
             url: url.into(),
             request: RequestId::default(),
+            round: Arc::default(),
             authorization: format!("Bearer {}", config.token.trim()),
             listed: BTreeSet::from_iter(&config.controllers).len(),
             agent: Agent::with_parts(settings.build(), connector, ConnectTo(uri)),
@@ -274,10 +298,11 @@ impl Controller {
         body: impl AsSendBody,
         silence: Duration,
     ) -> Result<Response<Body>, Failure> {
+        let found = if self.round.expects_no_other { "; no-other" } else { "" };
         let request = request
             .uri(format!("https://{CONTROLLER_NAME}/v1/{path}"))
             .header(header::AUTHORIZATION, &self.authorization)
-            .header(CONTROLLERS_HEADER, self.listed)
+            .header(CONTROLLERS_HEADER, format!("{}{found}", self.listed))
             .body(body)
             .map_err(|error| Error::Invalid(format!("cannot make the request: {error}")))?;
         let request = self.agent.configure_request(request).timeout_per_read(Some(silence));
@@ -292,7 +317,14 @@ impl Controller {
             Err(_) => format!("{status} {}", String::from_utf8_lossy(&body)).trim().into(),
         };
         Err(match status {
-            StatusCode::SERVICE_UNAVAILABLE => Failure::Passing(reason),
+            StatusCode::MISDIRECTED_REQUEST => {
+                self.round.met_lone.store(true, Ordering::Relaxed);
+                Failure::Passing(reason)
+            }
+            StatusCode::SERVICE_UNAVAILABLE => {
+                self.round.met_other.store(true, Ordering::Relaxed);
+                Failure::Passing(reason)
+            }
             _ => Error::Refused { status: status.as_u16(), reason }.into(),
         })
     }

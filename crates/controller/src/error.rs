@@ -23,4 +23,9 @@ pub enum Error {
     Unavailable(String),
     #[error("this controller does not lead just now; try another, or again in a moment")]
     NotLeader,
+    #[error(
+        "this controller runs alone, and the client's config lists {listed}; empty its folder and \
+         start it with --peers and --etcd, or list only it in the config"
+    )]
+    Alone { listed: usize },
 }

@@ -148,7 +148,7 @@ impl FromRequestParts<Arc<Controller>> for Caller {
         // Hashes are compared, so how long that takes says nothing about a token.
         let token = TokenHash::of(token.ok_or(Error::UnknownToken)?);
         let leader = controller.leader()?;
-        check_not_a_stray(request, controller)?;
+        check_not_a_stray(request, &leader)?;
         let connection = request.extensions.get::<Arc<Connection>>();
         let (scope, limits) = match token == controller.admin_token {
             true => (Scope::Admin, None),
@@ -196,14 +196,16 @@ impl FromRequestParts<Arc<Controller>> for Caller {
 
 /// A head that is started without its flags founds a cluster of its own, with the same authority and
 /// administrator. Only the client knows that there should be three. Two addresses may be one controller's.
-fn check_not_a_stray(request: &Parts, controller: &Controller) -> Result<()> {
-    let listed = request.headers.get(CONTROLLERS_HEADER);
-    match listed.and_then(|value| value.to_str().ok()?.parse::<usize>().ok()) {
-        Some(listed @ 3..) if controller.store.others().next().is_none() => {
-            Err(Error::Unavailable(format!(
-                "this controller runs alone, and the client's config lists {listed}; empty its \
-                 folder and start it with --peers and --etcd, or list only it in the config"
-            )))
+///
+/// A real single controller may be listed among three too. It has nodes, and the client finds no other.
+fn check_not_a_stray(request: &Parts, leader: &Leader) -> Result<()> {
+    let said =
+        request.headers.get(CONTROLLERS_HEADER).and_then(|it| it.to_str().ok()).unwrap_or("");
+    let (listed, rest) = said.split_once(';').unwrap_or((said, ""));
+    let is_real = || rest.trim() == "no-other" && leader.decide_at_once(|state| state.has_nodes());
+    match listed.trim().parse() {
+        Ok(listed @ 3..) if leader.store.others().next().is_none() && !is_real() => {
+            Err(Error::Alone { listed })
         }
         _ => Ok(()),
     }

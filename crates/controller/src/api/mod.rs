@@ -116,6 +116,7 @@ impl IntoResponse for Error {
             Self::Forbidden(_) => StatusCode::FORBIDDEN,
             Self::NotFound(_) => StatusCode::NOT_FOUND,
             Self::Refused(_) => StatusCode::CONFLICT,
+            Self::Alone { .. } => StatusCode::MISDIRECTED_REQUEST,
             Self::Lost(_) => StatusCode::GONE,
             Self::Unavailable(_) | Self::NotLeader => StatusCode::SERVICE_UNAVAILABLE,
         };

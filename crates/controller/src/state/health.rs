@@ -36,6 +36,10 @@ impl State {
     }
 
     /// Whether the cluster is one machine, and is meant to be.
+    pub fn has_nodes(&self) -> bool {
+        self.members.nodes().next().is_some()
+    }
+
     pub fn is_single_machine(&self) -> bool {
         self.members.is_single_machine()
     }
