@@ -46,7 +46,7 @@ pub const STATUS_CANCELLED: u8 = 130;
 pub const CONTROLLER_NAME: &str = "controller.tidewater";
 /// `REQUEST.N`: a random number of 64 bits for the request, and how often it has been tried before.
 pub const ATTEMPT_HEADER: &str = "tidewater-attempt";
-/// How many controllers the client's config lists.
+/// How many controllers the client's config lists, and then `; no-other` if it has just found only a lone one.
 pub const CONTROLLERS_HEADER: &str = "tidewater-controllers";
 
 /// The tenant that the administrator's jobs belong to unless they name another.
