@@ -78,6 +78,11 @@ impl Custody {
         self.phase == Phase::Settled
     }
 
+    /// Whether its move has been called off here, and the directory has yet to answer. No other copy can have run.
+    pub fn is_kept_back(&self) -> bool {
+        matches!(self.phase, Phase::Unsettled { until } if until > self.epoch)
+    }
+
     /// Whether this node has seen the move's intent in the directory. A source may not release
     /// before that. Nor may a destination land, or a source that lost its lease long ago could
     /// hand it a thread which it has since been given, has passed on, and has forgotten.

@@ -1,10 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """When a whole cluster is stopped, its nodes exit once all of them have checkpointed their threads.
 
-One node of three dies, and the other two get SIGTERM before it is listed as down. The one with no thread still counts on the dead node,
-so it exits at once as drained (crates/node/src/control/shutdown.rs). The other is then alone and can save nothing, so its thread loses
-all its work. With CONTROL=1 the signals wait until the death has been noticed."""
+One node of three dies, and the other two get SIGTERM before it is listed as down. The one with no thread must not count on the dead node,
+or the other would be alone and could save nothing. With CONTROL=1 the signals wait until the death has been noticed."""
 import os
 from pathlib import Path
 

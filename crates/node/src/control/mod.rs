@@ -6,11 +6,13 @@
 //! | the right to run threads | [`lease`], [`fence`] |
 //! | heartbeats | [`report`], [`pings`], [`clock`] |
 //! | what must be durable | [`sync`], [`output`] |
+//! | stopping | [`shutdown`], `last_save` |
 
 pub mod affiliation;
 pub mod clock;
 pub mod controllers;
 pub mod fence;
+mod last_save;
 pub mod lease;
 pub mod output;
 pub mod pings;

@@ -108,7 +108,8 @@ impl Session {
     ) -> Option<bool> {
         let thread = self.threads.get_mut(&key)?;
         // It may be offered again and again, and so never be settled.
-        let is_here = matches!(thread.custody.phase(), Phase::Settled | Phase::Leaving { .. });
+        let is_here = matches!(thread.custody.phase(), Phase::Settled | Phase::Leaving { .. })
+            || thread.is_saved_unsettled();
         if !is_here || !thread.copy.started || thread.entry().exited || thread.entry().must_stop {
             return None;
         }

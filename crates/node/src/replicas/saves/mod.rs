@@ -91,6 +91,8 @@ pub struct Schedule {
     hurry: Hurry,
     /// The thread has just landed, and its checkpoint should come here too. Its holders are not known yet.
     pub should_follow: bool,
+    /// Its move has been called off while no leader answers, and its node is stopping.
+    pub skips_settling: bool,
     /// Its last write failed, or had nowhere to go.
     pub is_stuck: bool,
     /// When its latest checkpoint was begun.
@@ -186,10 +188,17 @@ impl Schedule {
 }
 
 impl Resident {
+    /// Whether it may be saved before the directory has settled it. Only its present holders will do, as for a log.
+    pub fn is_saved_unsettled(&self) -> bool {
+        self.copy.saving.skips_settling
+            && self.custody.is_kept_back()
+            && !self.copy.keeper.holders().is_empty()
+    }
+
     /// A rank whose job recovers as a whole is saved once for each cut, and at no other time.
     fn is_free_to_save(&self) -> bool {
         let member = self.entry.as_ref().and_then(Entry::member_in_cuts);
-        self.custody.is_settled()
+        (self.custody.is_settled() || self.is_saved_unsettled())
             && self.copy.duty.is_none()
             && member.is_none_or(|member| self.copy.keeper.history().owes_cut(member))
     }
@@ -466,7 +475,7 @@ impl Session {
         let copy = &mut self.thread(key).copy;
         let Captured { at, exited, .. } = copy.saving.captured.take().expect("it has been written");
         copy.saving.begin(at.elapsed());
-        copy.saving.is_saved_here = true;
+        (copy.saving.is_saved_here, copy.saving.skips_settling) = (true, false);
         (copy.saving.tried, copy.saving.in_full, copy.wishes.exit_saved) = (true, false, exited);
         let extents = &mut copy.wishes.extents;
         extents.surplus.append(&mut extents.withheld);

@@ -10,6 +10,9 @@ use tidewater_protocol::holders::as_holder;
 impl Session {
     /// Where the thread's chain should be. If nowhere will do, the thread is tried again later.
     pub(super) fn choose_holders(&mut self, key: ThreadKey) -> Option<Vec<Holder>> {
+        if self.threads[&key].is_saved_unsettled() {
+            return Some(self.threads[&key].copy.keeper.holders().to_vec());
+        }
         let holders = self.best_holders(key, Instant::now());
         if holders.is_none() {
             self.hold_back(key);

@@ -159,7 +159,7 @@ impl Session {
         self.dispatcher().halt(batch).into_iter().for_each(|key| self.keep_here(key));
     }
 
-    fn keep_here(&mut self, key: ThreadKey) {
+    pub fn keep_here(&mut self, key: ThreadKey) {
         self.abort_departure(key);
         self.leave_batch(key);
     }
