@@ -15,10 +15,10 @@ with cluster:
     jobs = rewriter_and_spinner(cluster, program)
     time.sleep(6)
     nodes_s = lambda: sum(cpu_s(cluster.family(node)[0]) for node in cluster.nodes)
-    before_s = nodes_s()
-    got = mean_cpus(cluster, jobs, SECONDS)
+    before_s, taken = nodes_s(), Taken()
+    got, left = mean_cpus(cluster, jobs, SECONDS), taken.part_left()
     own = (nodes_s() - before_s) / SECONDS
-    # The kernel's own threads take a little of the two cores, but shares must not be kept by leaving them idle.
-    due = max(own + sum(got.values()), 1.7) / 2
+    # The kernel's own threads take a little of what the two cores had left, but shares must not be kept by leaving them idle.
+    due = max(own + sum(got.values()), 1.7 * left) / 2
     verdict(abs(got["spinner"] / due - 1) <= 0.1,
             f"spinner got {got['spinner']:.2f} of {due:.2f} CPUs; rewriter got {got['rewriter']:.2f}, and the nodes used {own:.2f}")
