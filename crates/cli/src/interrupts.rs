@@ -5,7 +5,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, Mutex};
-use std::{io, process, thread, time::Duration};
+use std::{io, thread, time::Duration};
 use tidewater_client::{Client, Error, RequestId};
 use tidewater_model::{JobId, api::STATUS_CANCELLED};
 
@@ -63,7 +63,7 @@ impl Canceller {
             interrupts.forever().next();
             show::note(parting);
             die_if_interrupted();
-            process::exit(STATUS_CANCELLED.into());
+            crate::exit(STATUS_CANCELLED);
         });
         Ok(this)
     }

@@ -28,7 +28,7 @@ mod top;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
-use std::{ffi::OsString, io, path::Path, process::ExitCode, sync::LazyLock};
+use std::{ffi::OsString, io, path::Path, sync::LazyLock};
 use tidewater_client::{Client, Config};
 use tidewater_model::api::STATUS_TIDEWATER_FAILED;
 use tidewater_mpicc::Language;
@@ -168,7 +168,16 @@ Example:
     },
 }
 
-fn main() -> ExitCode {
+fn main() {
+    exit(status())
+}
+
+/// Runs no library's destructor. aws-lc's aborts the process if another thread then begins its first handshake.
+fn exit(status: u8) -> ! {
+    signal_hook::low_level::exit(status.into())
+}
+
+fn status() -> u8 {
     // Every task starts a worker, which need not build the parser of all the other commands.
     if std::env::args_os().take(2).eq(["/proc/self/exe", "worker"]) {
         tidewater_worker::main();
@@ -178,12 +187,8 @@ fn main() -> ExitCode {
             Ok(command) => command,
             Err(usage) => {
                 // There is nowhere left to report a failure to print.
-                let _ = usage.print();
-                return ExitCode::from(if usage.use_stderr() {
-                    STATUS_TIDEWATER_FAILED
-                } else {
-                    0
-                });
+                let _ = usage.print().and_then(|()| io::Write::flush(&mut io::stdout()));
+                return if usage.use_stderr() { STATUS_TIDEWATER_FAILED } else { 0 };
             }
         };
     let status = survive_file_size_limit().and_then(|()| command.run()).unwrap_or_else(|error| {
@@ -194,7 +199,7 @@ fn main() -> ExitCode {
         STATUS_TIDEWATER_FAILED
     });
     interrupts::die_if_interrupted();
-    ExitCode::from(status)
+    status
 }
 
 impl Command {

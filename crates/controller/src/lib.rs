@@ -139,7 +139,8 @@ async fn run(args: Args, on_start: impl FnOnce(&Arc<Controller>)) -> anyhow::Res
         _ = terminate.recv() => {}
     }
     // Returning would shut the pools down under their tasks, and one that then polls a timer panics.
-    std::process::exit(0)
+    // aws-lc's destructor would abort a thread that then begins its first handshake.
+    signal_hook::low_level::exit(0)
 }
 
 /// Refuses flags that would have the controller overlook the catalog that its folder belongs to.

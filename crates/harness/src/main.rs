@@ -1,7 +1,6 @@
 //! What `cargo xtask` runs for every command but `test`.
 
 use clap::Parser;
-use std::process::ExitCode;
 use tidewater_harness::{bench, demo, faults, growth, interrupt, pack, random, soak};
 
 #[derive(Parser)]
@@ -23,7 +22,7 @@ enum Command {
     Soak(soak::Args),
 }
 
-fn main() -> ExitCode {
+fn main() {
     let outcome = interrupt::catch().and_then(|()| match Command::parse() {
         Command::Bench(args) => bench::main(args),
         Command::Demo(args) => demo::main(args),
@@ -33,11 +32,8 @@ fn main() -> ExitCode {
         Command::Random(args) => random::main(args),
         Command::Soak(args) => soak::main(args),
     });
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+    let outcome = outcome.and(std::io::Write::flush(&mut std::io::stdout()).map_err(Into::into));
+    let outcome = outcome.inspect_err(|error| eprintln!("error: {error:#}"));
+    // aws-lc's destructor would abort a thread that then begins its first handshake.
+    signal_hook::low_level::exit(outcome.is_err().into())
 }
