@@ -24,11 +24,13 @@ impl State {
         let RoomRequest { wanted_bytes, ahead_bytes, purpose } = request;
         let (tenant, key) = (self.tenant_of(writer.job), writer.key);
         self.recount_chunks(writer);
-        let held_bytes =
-            if purpose == RoomPurpose::Forecast { 0 } else { self.storage.held_bytes(key) };
+        let held_bytes = match purpose {
+            RoomPurpose::Forecast { replaced_bytes } => replaced_bytes,
+            _ => self.storage.held_bytes(key),
+        };
         let free_bytes = self.free_storage_bytes(tenant).saturating_add(held_bytes);
         let Err(why) = self.check_storage(tenant, wanted_bytes.saturating_sub(held_bytes)) else {
-            if purpose == RoomPurpose::Forecast {
+            if matches!(purpose, RoomPurpose::Forecast { .. }) {
                 return VolumeReply::Room { free_bytes };
             }
             let threads = self.directory.tally(key.job).map_or(1, |it| it.living);

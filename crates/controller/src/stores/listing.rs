@@ -8,10 +8,10 @@ use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tidewater_model::JobId;
 use tidewater_model::objects::{
     InputUrl, LONGEST_LIST_BYTES, MOST_REMOTE_INPUTS, Mount, RemoteInput, StoreError, Url,
 };
+use tidewater_model::{Behaviour, JobId};
 use tidewater_objects::versions;
 use tidewater_protocol::wire::stores::{StoreOp, StoreReply};
 
@@ -46,6 +46,14 @@ pub async fn list_as_they_were(client: &StoreClient<'_>) -> Result<Arc<[RemoteIn
         Some(removed) => Err(StoreError::Changed(removed.clone())),
         None => Ok(listed),
     }
+}
+
+/// Releases before 0.4.0 listed no empty folders.
+pub fn as_shown_to(behaviour: Behaviour, inputs: Arc<[RemoteInput]>) -> Arc<[RemoteInput]> {
+    if behaviour >= Behaviour::V4 {
+        return inputs;
+    }
+    inputs.iter().filter(|it| !it.object.url.is_folder()).cloned().collect()
 }
 
 /// It comes before the job's end, so that a later outage cannot hide the removal of what it has published.

@@ -75,6 +75,7 @@ async fn work_for(leader: Arc<Leader>, job: JobId, stores: Arc<JobStores>, work:
         _ => {
             let client = StoreClient::new(&leader, &stores, None, &carries_on);
             let listed = listing::list_as_they_were(&client).await;
+            let listed = listed.map(|inputs| listing::as_shown_to(behaviour, inputs));
             leader.decide_at_once(|state| state.record_listing(job, listed));
         }
     }

@@ -38,7 +38,8 @@ pub enum RoomPurpose {
     /// Its job then fails, since few programs check whether they could print.
     Print,
     /// As for a write, but the answer is all that is free, and nothing is granted. Only jobs of 0.3.0 ask so.
-    Forecast,
+    /// It is about to drop chunks of `replaced_bytes`, whose room counts as free.
+    Forecast { replaced_bytes: u64 },
 }
 
 /// Whole pages of the thread's memory, which stay as they are for as long as the ticket is wanted.

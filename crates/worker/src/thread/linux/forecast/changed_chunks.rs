@@ -139,7 +139,7 @@ impl Thread {
             .count() as u64;
         let bytes = with_overhead(self.delivery_bytes() + new * CHUNK_BYTES);
         let bytes = bytes.saturating_sub(replacing * CHUNK_BYTES);
-        let free_bytes = self.ask_for_free_storage(bytes, fx)?;
+        let free_bytes = self.ask_for_free_storage(bytes, 0, fx)?;
         let is_short = bytes + MARGIN_BYTES > free_bytes;
         self.system.additions.changed_chunks.spare =
             if is_short { 0 } else { (reserved_bytes(bytes, free_bytes) - bytes) / CHUNK_BYTES };

@@ -115,7 +115,7 @@ impl Thread {
             && !is_stored
             && (is_new_result || self.files_to_deliver().any(|it| it == file))
         {
-            let free_bytes = self.ask_for_free_storage(bytes, fx)?;
+            let free_bytes = self.ask_for_free_storage(bytes, 0, fx)?;
             if bytes > free_bytes {
                 self.refuse_for_storage(free_bytes)?;
             }
@@ -212,7 +212,7 @@ impl Thread {
             let more_bytes =
                 replaced_bytes.min(self.contents(file).len - self.bytes_in_memory(file));
             let bytes = with_overhead(self.delivery_bytes() + more_bytes);
-            let free_bytes = self.ask_for_free_storage(bytes, fx)?;
+            let free_bytes = self.ask_for_free_storage(bytes, replaced_bytes, fx)?;
             if bytes <= free_bytes {
                 let limit = &mut self.system.additions.forecast;
                 limit.reserved_bytes = reserved_bytes(bytes, free_bytes);
@@ -235,8 +235,14 @@ impl Thread {
         self.mapped_hole_bytes(file, range)
     }
 
-    fn ask_for_free_storage(&mut self, wanted_bytes: u64, fx: &mut Effects) -> Outcome {
-        let free_bytes = self.ask_for_room(wanted_bytes, 0, RoomPurpose::Forecast, fx)?;
+    fn ask_for_free_storage(
+        &mut self,
+        wanted_bytes: u64,
+        replaced_bytes: u64,
+        fx: &mut Effects,
+    ) -> Outcome {
+        let purpose = RoomPurpose::Forecast { replaced_bytes };
+        let free_bytes = self.ask_for_room(wanted_bytes, 0, purpose, fx)?;
         self.system.additions.forecast.free_bytes = Some(free_bytes);
         Ok(free_bytes)
     }

@@ -378,7 +378,7 @@ impl Thread {
         purpose: RoomPurpose,
         fx: &mut Effects,
     ) -> Outcome {
-        if purpose != RoomPurpose::Forecast {
+        if !matches!(purpose, RoomPurpose::Forecast { .. }) {
             ready(self.io.try_use_chunks(fx))?;
         }
         let heard_bytes = match self.system.v4.storage.request {
