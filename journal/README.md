@@ -249,6 +249,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A field that was skipped on one side still changed a value](bugs/one-sided-field-changes-a-value.md)
 - [A file that a script wrote beside itself was dropped](bugs/results-beside-a-script-vanish.md)
 - [A file that was cut short crashed its worker, and that counted against the job](bugs/damaged-file-crashes-a-worker.md)
+- [A file that was moved to /tmp and rewritten there was destroyed](bugs/file-sorted-in-tmp-is-destroyed.md)
 - [A file that was written until a small limit was lost](bugs/file-written-until-a-small-limit-is-lost.md)
 - [A file that was written until `EDQUOT` was lost](bugs/file-written-until-the-limit-is-lost.md)
 - [A file was refused with a fifth of the memory still free](bugs/file-grows-by-too-much.md)

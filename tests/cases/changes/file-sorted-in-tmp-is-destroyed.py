@@ -1,24 +1,24 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A script moves its user's file to /tmp, sorts or edits it in place there, and fails. That only copy must be saved.
-
-CONTROL=1 appends to it instead.
-"""
-import os
-
+"""A script moves its user's files to /tmp, rewrites them there in several ways, and fails. Each only copy must be saved.
+One that it moves back, or removes, must not be."""
+from change_rig import WORK, texts, write
 from rig import SCRATCH, Cluster, missed, verdict
 
-CONTROL = bool(os.environ.get("CONTROL"))
-work = SCRATCH / "work"
-work.mkdir()
-os.environ["XDG_STATE_HOME"] = str(SCRATCH / "state")
-lost = {}
+LEFT = {
+    "sorted": "mv $f $t; sort -o $t $t",
+    "edited": "mv $f $t; sed -i s/only/ONLY/ $t; sed -i s/copy/COPY/ $t",
+    "backed": "mv $f $t; mv $t $t~; sort $t~ > $t; rm $t~",
+    "onward": "mv $f $t; sed -i s/only/ONLY/ $t; mv $t $t.2",
+    "before": "sed -i s/only/ONLY/ $f; mv $f $t",
+    "linked": "ln $f $t; rm $f; sort -o $t $t",
+    "folder/inner": "mv folder $d; sort -o $t $t",
+}
+GONE = {"back": "mv $f $t; sed -i s/only/ONLY/ $t; mv $t $f", "removed": "mv $f $t; sort -o $t $t; rm $t"}
+write({name: f"only copy {name}\n" for name in LEFT | GONE})
+steps = "".join(f"f={name}; t=$d/$f; {step}\n" for name, step in (LEFT | GONE).items())
 with Cluster(nodes=2, cpus=1) as cluster:
-    for name, edit in {"sorted": "sort -o $t $t", "edited": "sed -i s/only/ONLY/ $t"}.items():
-        (work / name).write_text(f"only copy {name}\n")
-        script = f"t=/tmp/{SCRATCH.name}-{name}; mv {name} $t && {'echo more >> $t' if CONTROL else edit} && exit 3"
-        status, _, err = cluster.call("run", "--with=mv", "--with=sort", "--with=sed", "sh", "--", "-c", script, cwd=work)
-        status in (3, 125) or missed(f"the script gave {status} and {err!r}")
-        if not any(f"copy {name}" in it.read_text() for it in work.rglob("*") if it.is_file()):
-            lost[name] = err
-verdict(not lost, f"these are nowhere: {lost}")
+    tools = [f"--with={it}" for it in ("mkdir", "mv", "ln", "rm", "sort", "sed")]
+    status, _, err = cluster.call("run", *tools, "sh", "--", "-ec", f"d=/tmp/{SCRATCH.name}-d; mkdir $d\n{steps}exit 3", cwd=WORK, limit=120)
+status == 3 or missed(f"the script gave {status} and {err!r}")
+found = sorted(texts().values())
+verdict(found == sorted(["ONLY copy back\n", *(f"only copy {name}\n" for name in LEFT)]), f"run said {err!r}, and left {found}")

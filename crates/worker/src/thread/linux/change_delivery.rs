@@ -5,7 +5,8 @@
 use super::attributes::identify;
 use super::processes::Life;
 use super::signals::Disposition;
-use super::tree::{Node, delivered_name};
+use super::tree::{Node, Tree, delivered_name, inside};
+use super::view::is_scratch;
 use crate::thread::{Next, Outcome, Stop, Thread, ready};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +32,9 @@ pub(super) struct Changes {
     first_names: BTreeMap<u64, String>,
     /// By each written file that began with the bytes of one of the view's, the path of that.
     originals: BTreeMap<u64, String>,
+    /// The names in scratch that one of the view's files has had, each with that file's path.
+    /// A file that is found under one in the end has been written in its place.
+    scratch_names: BTreeMap<String, String>,
     /// One name of each of the view's files that has none left outside scratch. It is filled as the delivery begins.
     only_copies: Option<BTreeSet<String>>,
 }
@@ -82,6 +86,67 @@ impl Thread {
         self.changes().originals.extend(path);
     }
 
+    /// All at or below `from` is about to be renamed.
+    pub(super) fn note_moves_to_scratch(&mut self, from: &str, to: &str) {
+        let made = &self.state.process.tree.made;
+        let moved = made.get_key_value(from).into_iter().chain(made.range(inside(from)));
+        let moved = moved.filter_map(|(path, node)| {
+            let new = format!("{to}{}", &path[from.len()..]);
+            is_scratch(&new, &self.program.files.inputs).then_some(())?;
+            Some((new, self.users_file_behind(Some(path), node)?))
+        });
+        self.keep_scratch_names(Vec::from_iter(moved));
+    }
+
+    /// The node is about to get one more name.
+    pub(super) fn note_link_in_scratch(&mut self, node: &Node, path: &str) {
+        if is_scratch(path, &self.program.files.inputs)
+            && let Some(from) = self.users_file_behind(None, node)
+        {
+            self.keep_scratch_names(vec![(path.into(), from)]);
+        }
+    }
+
+    /// Names that have gone are kept for a while, since some editors remove a file before they write it anew.
+    fn keep_scratch_names(&mut self, new: Vec<(String, String)>) {
+        let Tree { made, layer, .. } = &mut self.state.process.tree;
+        if !new.is_empty() && layer.changes.scratch_names.len() > 2 * made.len() + 64 {
+            layer.changes.scratch_names.retain(|path, _| made.contains_key(path));
+        }
+        layer.changes.scratch_names.extend(new);
+    }
+
+    /// The path of the view's file that the node is, began as, or has replaced under the name `path`.
+    fn users_file_behind(&self, path: Option<&str>, node: &Node) -> Option<String> {
+        let (view, changes) = (self.view()?, &self.state.process.tree.layer.changes);
+        match node {
+            Node::Input(id) => view.file(*id).map(|it| it.0.into()),
+            Node::Written(file) => changes.originals.get(file).cloned().or_else(|| {
+                let path = path?;
+                let is_users = matches!(self.base(path), Some(Base::File(_)));
+                changes.scratch_names.get(path).cloned().or_else(|| is_users.then(|| path.into()))
+            }),
+            _ => None,
+        }
+    }
+
+    /// What was written in the place of a file that has no name left counts as having begun as that file.
+    fn note_replacements_in_scratch(&mut self) {
+        let made = &self.state.process.tree.made;
+        let mut seen =
+            BTreeSet::from_iter(made.values().filter_map(|it| self.users_file_behind(None, it)));
+        let Tree { made, layer, .. } = &mut self.state.process.tree;
+        let Changes { originals, scratch_names, .. } = &mut layer.changes;
+        for (path, from) in std::mem::take(scratch_names) {
+            if let Some(Node::Written(file)) = made.get(&path)
+                && !originals.contains_key(file)
+                && seen.insert(from.clone())
+            {
+                originals.insert(*file, from);
+            }
+        }
+    }
+
     pub(super) fn note_rewriting(&mut self, file: u64) {
         self.changes().appended.remove(&file);
     }
@@ -110,8 +175,7 @@ impl Thread {
         fx: &mut Effects,
     ) -> Outcome<()> {
         let made = &self.state.process.tree.made;
-        let nodes =
-            made.get(from).into_iter().chain(made.range(super::tree::inside(from)).map(|it| it.1));
+        let nodes = made.get(from).into_iter().chain(made.range(inside(from)).map(|it| it.1));
         let nodes = Vec::from_iter(nodes.cloned());
         nodes.iter().try_for_each(|it| self.require_whole(it))?;
         nodes.iter().for_each(|it| self.note_use_for_ranks(it));
@@ -184,6 +248,7 @@ impl Thread {
     /// Must come before any name is handed over.
     pub(super) fn hand_over_removals(&mut self, fx: &mut Effects) -> Outcome<()> {
         if self.view().is_some() && self.changes().only_copies.is_none() {
+            self.note_replacements_in_scratch();
             self.changes().only_copies = Some(self.find_only_copies());
         }
         self.hand_over_folder_times(fx)?;

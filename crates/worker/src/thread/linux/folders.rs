@@ -394,6 +394,7 @@ impl Thread {
         self.copy_up_to_rename(&from, &to, fx)?;
         self.charge_rename(&from, &to, fx)?;
         self.draw_for_renames(&[(&from, &to)], fx)?;
+        self.note_moves_to_scratch(&from, &to);
         self.stop_hiding_from_listings(&from);
         if self.find(&to).is_err() {
             self.hide_from_listings(&to);

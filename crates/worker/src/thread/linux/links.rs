@@ -20,6 +20,7 @@ impl Thread {
         let node = self.lookup(from, flags & AT_EMPTY_PATH | last)?;
         let path = self.new_file_name(to, fx)?;
         self.note_use_for_ranks(&node);
+        self.note_link_in_scratch(&node, &path);
         match node.clone() {
             Node::Folder(_) => fail(libc::EPERM),
             Node::Link { path: ref first, ref target } => {
@@ -124,6 +125,8 @@ impl Thread {
         self.copy_up_to_rename(&one, &other, fx)?;
         self.copy_up_to_rename(&other, &one, fx)?;
         self.draw_for_renames(&[(&one, &other), (&other, &one)], fx)?;
+        self.note_moves_to_scratch(&one, &other);
+        self.note_moves_to_scratch(&other, &one);
         self.io.note_changed_file();
         for (from, to) in [(&one[..], ASIDE), (&other, &one), (ASIDE, &other)] {
             self.move_name(from, to);
