@@ -247,6 +247,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A fetched link to an input read another file](bugs/fetched-link-to-an-input-leads-elsewhere.md)
 - [A few seconds of short sleeps left a pthread's turn at five minutes](bugs/ticks-leave-a-long-turn.md)
 - [A field that was skipped on one side still changed a value](bugs/one-sided-field-changes-a-value.md)
+- [A FIFO was dropped with no notice](bugs/fifo-is-dropped-without-a-notice.md)
 - [A file that a script wrote beside itself was dropped](bugs/results-beside-a-script-vanish.md)
 - [A file that was cut short crashed its worker, and that counted against the job](bugs/damaged-file-crashes-a-worker.md)
 - [A file that was moved to /tmp and rewritten there was destroyed](bugs/file-sorted-in-tmp-is-destroyed.md)

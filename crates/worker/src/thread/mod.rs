@@ -669,6 +669,7 @@ impl Thread {
                 self.explain_death(&exit);
                 self.explain_refused_file();
                 self.explain_undelivered_link();
+                self.explain_undelivered_fifos();
                 if exit.status != 0 {
                     self.explain_missed_file();
                 }

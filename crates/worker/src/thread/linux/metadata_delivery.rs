@@ -41,4 +41,18 @@ impl Thread {
             self.notice("link", || text);
         }
     }
+
+    pub(in crate::thread) fn explain_undelivered_fifos(&mut self) {
+        let (made, inputs) = (&self.state.process.tree.made, &self.program.files.inputs);
+        let fifos = made.iter().filter(|it| matches!(it.1, Node::Object(_)));
+        let mut names = fifos.filter_map(|it| delivered_name(it.0, inputs));
+        if let (Some(first), others) = (names.next(), names.count())
+            && self.behaves_as(Behaviour::V4)
+        {
+            self.notice("fifo", || match others {
+                0 => format!("it left the FIFO {first:?}, which is not delivered"),
+                _ => format!("it left {first:?} and {others} more FIFOs, which are not delivered"),
+            });
+        }
+    }
 }
