@@ -780,6 +780,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Two input folders with the same base name were merged](bugs/input-folders-are-merged.md)
 - [Two OS threads that wait on channels missed the end of a server](bugs/two-askers-miss-a-servers-end.md)
 - [Two pthreads that computed starved one that slept](bugs/two-workers-starve-a-ticking-pthread.md)
+- [Two read errors condemned a sound checkpoint](bugs/read-errors-condemn-a-checkpoint.md)
 - [Two tenants' tasks took one name](bugs/two-tenants-tasks-race-for-a-name.md)
 - [Two torn pages cost a node its whole store](bugs/blackout-tears-two-pages.md)
 - [Two uploads at once made one leader after another give way](bugs/two-uploads-unseat-every-leader.md)

@@ -78,6 +78,9 @@ pub enum Refusal {
     LongLog,
     #[error("the holder's disk is full: No space left on device")]
     Full,
+    /// The copy may be sound, so it is kept. These are the slots whose read failed.
+    #[error("the holder's disk cannot read its copy: Input/output error")]
+    Unreadable(Range<u64>),
 }
 
 /// All of a chain but its pages and record. The default is a chain that was never written.

@@ -55,6 +55,8 @@ pub fn lost_state(thread: ThreadId) -> String {
 pub enum Testimony {
     Silent,
     Corrupt,
+    /// It is sealed, but its disk cannot read its copy just now. That may pass.
+    Unreadable,
     /// It was not asked, because the operator has declared it gone for good.
     Forgotten,
     /// Who the holder is now, and its sealed chain.
@@ -105,11 +107,14 @@ pub fn decide(heard: &[(Holder, Testimony)]) -> Recovery {
                 unbroken |= now.boot == recorded.boot;
                 chains.push((recorded.node, chain));
             }
-            Testimony::Sealed(..) | Testimony::Corrupt | Testimony::Forgotten => faulty += 1,
+            Testimony::Sealed(..)
+            | Testimony::Corrupt
+            | Testimony::Unreadable
+            | Testimony::Forgotten => faulty += 1,
         }
     }
     if faulty == heard.len() {
-        return Recovery::Lost;
+        return lost_or_wait(heard);
     }
     if silent > 0 && !unbroken {
         return Recovery::Wait;
@@ -118,7 +123,7 @@ pub fn decide(heard: &[(Holder, Testimony)]) -> Recovery {
     let newest = newest.expect("a holder was neither silent nor faulty");
     // Holders are recorded only after a write, so a blank on all of them is a loss.
     if newest.stamp.is_birth() && chains.iter().all(|(_, chain)| chain.log.is_empty()) {
-        return if silent > 0 { Recovery::Wait } else { Recovery::Lost };
+        return lost_or_wait(heard);
     }
     // The holder with the newer checkpoint may have the shorter log.
     let from = newest.log.start;
@@ -152,8 +157,13 @@ pub fn decide_for(point: &Point, heard: &[(Holder, Testimony)]) -> Recovery {
         }
         _ => None,
     });
-    let is_any_silent = heard.iter().any(|(_, testimony)| *testimony == Testimony::Silent);
-    found.unwrap_or(if is_any_silent { Recovery::Wait } else { Recovery::Lost })
+    found.unwrap_or_else(|| lost_or_wait(heard))
+}
+
+/// For when no holder has shown a copy.
+fn lost_or_wait(heard: &[(Holder, Testimony)]) -> Recovery {
+    let may_have_one = |it: &Testimony| matches!(it, Testimony::Silent | Testimony::Unreadable);
+    if heard.iter().any(|it| may_have_one(&it.1)) { Recovery::Wait } else { Recovery::Lost }
 }
 
 #[cfg(test)]
@@ -200,6 +210,16 @@ mod tests {
         assert_eq!(decide(&[(A, sealed(restarted(A), 3, 0, b"")), wiped.clone()]), from(3, A, b""));
         assert_eq!(decide(&[(A, Testimony::Silent), wiped.clone()]), Recovery::Wait);
         assert_eq!(decide(&[(A, Testimony::Corrupt), wiped]), Recovery::Lost);
+    }
+
+    #[test]
+    fn an_unreadable_copy_is_waited_for_only_if_there_is_no_other() {
+        let unreadable = (B, Testimony::Unreadable);
+        let sound = (A, sealed(restarted(A), 3, 0, b""));
+        assert_eq!(decide(&[sound, unreadable.clone()]), from(3, A, b""));
+        for other in [Testimony::Corrupt, Testimony::Forgotten, Testimony::Unreadable] {
+            assert_eq!(decide(&[(A, other), unreadable.clone()]), Recovery::Wait);
+        }
     }
 
     #[test]

@@ -2,10 +2,11 @@
 //!
 //! It accepts what [`Chain`] accepts. What it has confirmed survives a loss of power, or else is
 //! owned up to: a damaged checkpoint makes its thread [`Refusal::Corrupt`], and a damaged journal
-//! makes the whole store a new disk. A write refused with [`Refusal::Full`] had no effect. One
+//! makes the whole store a new disk. One that cannot be read is kept, and is [`Refusal::Unreadable`]
+//! for as long as that lasts. A write refused with [`Refusal::Full`] had no effect. One
 //! refused with [`Refusal::Disk`] may have had one.
 
-use crate::table::{Change, Table};
+use crate::table::{Change, Table, owner_key};
 use crate::{Checkpoint, Finished, Saving, ledger::Entry, offload, reclaim, saving, store::Store};
 use parking_lot::Mutex;
 use std::{borrow::Cow, collections::BTreeSet, io, ops::Bound, path::Path, sync::Arc};
@@ -138,17 +139,20 @@ impl Chains {
         seals: impl IntoIterator<Item = (ThreadKey, Epoch, Option<Stamp>)>,
         show: impl Fn(&Table, ThreadKey) -> Result<T, Refusal>,
     ) -> Vec<Result<T, Refusal>> {
-        let changes = seals.into_iter().map(|(key, epoch, stamp)| match stamp {
+        let seals = Vec::from_iter(seals);
+        let changes = seals.iter().map(|&(key, epoch, stamp)| match stamp {
             Some(stamp) => Change::Revert(key, epoch, stamp),
             None => Change::Seal(key, epoch),
         });
-        self.store().record(changes, |state, entry| {
+        let shown = self.store().record(changes, |state, entry| {
             state.apply(entry)?;
             let (Change::Seal(key, _) | Change::Revert(key, ..)) = entry.change else {
                 unreachable!("these are all seals")
             };
             show(&state.table, key)
-        })
+        });
+        let check = |key, chain| self.store().check_readable(key).and(Ok(chain));
+        shown.into_iter().zip(seals).map(|(chain, (key, ..))| check(key, chain?)).collect()
     }
 
     /// Starts to save a checkpoint, unless it would be refused as things stand.
@@ -229,7 +233,7 @@ impl Chains {
     }
 
     /// Checks about `budget_bytes` of checkpoints, going on from where the last call stopped and
-    /// stopping after the last. Returns every thread that is known to be corrupt.
+    /// stopping after the last. Returns every thread that is known to be corrupt, or cannot be read now.
     pub fn scrub(&self, mut budget_bytes: u64) -> Vec<ThreadKey> {
         let store = self.store();
         offload::scrub(store, budget_bytes);
@@ -249,7 +253,8 @@ impl Chains {
             };
         }
         store.tend_heap();
-        let corrupt = BTreeSet::from_iter(store.ledger.lock().table.corrupt());
+        let mut corrupt = BTreeSet::from_iter(store.ledger.lock().table.corrupt());
+        corrupt.extend(store.unreadable().into_iter().map(owner_key));
         corrupt.into_iter().collect()
     }
 

@@ -133,11 +133,13 @@ impl Heap {
         result
     }
 
-    /// Reads whole pages. What is cut off or twice unreadable is corrupt.
+    /// Reads whole pages. What is cut off is corrupt, but what cannot be read may be sound.
     pub fn read(&self, slot: u64, pages: &mut [u8]) -> Result<(), Refusal> {
+        let slots = slot..slot + (pages.len() / PAGE) as u64;
         let mut read = || self.reads.pass(|| self.file.read_exact_at(pages, slot * PAGE_BYTES));
         read().or_else(|_| read()).map_err(|error| match Errno::from_io_error(&error) {
-            None | Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN) => Refusal::Corrupt,
+            None => Refusal::Corrupt,
+            Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN) => Refusal::Unreadable(slots),
             Some(_) => disk_failed(error),
         })
     }

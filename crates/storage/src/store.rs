@@ -3,27 +3,28 @@
 //! Upkeep runs in the background, and falls to the callers who cause it when it lags.
 
 use crate::{
+    PAGE,
     chore::Chore,
     folder,
-    heap::Heap,
+    heap::{Block, Heap},
     image::{Image, Piece},
     ledger::{Entry, Ledger, State},
     losses::Losses,
     merge,
     reclaim::{self, Turns},
-    table::Change,
+    table::{Change, Table},
 };
 use parking_lot::Mutex;
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io,
-    ops::Bound,
+    ops::{Bound, Range},
     path::Path,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 use tidewater_model::ThreadKey;
-use tidewater_protocol::chain::{Refusal, Stamp, Summary};
+use tidewater_protocol::chain::{Refusal, Save, Stamp, Summary};
 
 /// Reads mean a move or a recovery. Merges leave them the disk until they have ceased for this long.
 const READ_LULL: Duration = Duration::from_millis(250);
@@ -33,11 +34,25 @@ pub struct Store {
     pub heap: Arc<Heap>,
     pub ledger: Ledger,
     pub losses: Mutex<Losses>,
+    /// The last read of each chain that failed. Nothing of it is stored, since the next read finds a lasting fault again.
+    failed_reads: Mutex<BTreeMap<ThreadKey, FailedRead>>,
     pub turns: Turns,
     journal_chore: Chore,
     heap_chore: Chore,
     to_merge: Mutex<BTreeSet<ThreadKey>>,
     last_read: Mutex<Option<Instant>>,
+}
+
+#[derive(Clone, Debug)]
+struct FailedRead {
+    piece: Weak<Piece>,
+    slots: Range<u64>,
+}
+
+fn still_counts(table: &Table, key: ThreadKey, piece: &Arc<Piece>) -> bool {
+    let saved = table.image(key).ok().flatten().map(|(.., image)| image);
+    let images = table.segments_of(key).map(|segment| &segment.image).chain(saved);
+    images.flat_map(Image::pieces).any(|it| Arc::ptr_eq(it, piece))
 }
 
 impl Store {
@@ -58,6 +73,7 @@ impl Store {
             heap,
             ledger,
             losses: Mutex::default(),
+            failed_reads: Mutex::default(),
             turns: Turns::default(),
             journal_chore: Chore::default(),
             heap_chore: Chore::default(),
@@ -123,10 +139,16 @@ impl Store {
     /// Passes on the failure to read `piece`. If it is corrupt and still counts, so is the thread.
     pub fn blame(self: &Arc<Self>, key: ThreadKey, piece: &Arc<Piece>, why: Refusal) -> Refusal {
         let mut state = self.ledger.lock();
-        let saved = state.table.image(key).ok().flatten().map(|(.., image)| image);
-        let images = state.table.segments_of(key).map(|segment| &segment.image).chain(saved);
-        let still_counts = images.flat_map(Image::pieces).any(|it| Arc::ptr_eq(it, piece));
-        if why == Refusal::Corrupt
+        let still_counts = still_counts(&state.table, key, piece);
+        if still_counts && let Refusal::Unreadable(slots) = &why {
+            drop(state);
+            let read = FailedRead { piece: Arc::downgrade(piece), slots: slots.clone() };
+            let last = self.failed_reads.lock().insert(key, read);
+            if last.is_none_or(|it| it.piece.strong_count() == 0) {
+                tracing::error!(thread = %key, "a checkpoint on this disk cannot be read");
+                self.losses.lock().note(key, Instant::now());
+            }
+        } else if why == Refusal::Corrupt
             && still_counts
             && let Ok(Summary { stamp, .. }) = state.table.summary(key)
             && state.apply(&Change::Condemn(key).into()).is_ok()
@@ -137,6 +159,40 @@ impl Store {
             self.tend_journal();
         }
         why
+    }
+
+    /// Repeats the chain's last read that failed, if it has one. Until that works, the chain is not offered or built on.
+    pub fn check_readable(&self, key: ThreadKey) -> Result<(), Refusal> {
+        let Some(FailedRead { piece, slots }) = self.failed_reads.lock().get(&key).cloned() else {
+            return Ok(());
+        };
+        if piece.upgrade().is_some_and(|it| still_counts(&self.ledger.lock().table, key, &it)) {
+            let mut block = Block::zeroed(slots.clone().count() * PAGE);
+            if self.heap.read(slots.start, &mut block).is_err() {
+                return Err(Refusal::Unreadable(slots));
+            }
+        }
+        self.failed_reads.lock().remove(&key);
+        Ok(())
+    }
+
+    /// As [`Table::admits`]. A chain that cannot be read is mended as a corrupt one is, but is given up only once
+    /// the save `is_synced`.
+    pub fn admits(&self, key: ThreadKey, save: &Save, is_synced: bool) -> Result<(), Refusal> {
+        let readable = self.check_readable(key);
+        let mut state = self.ledger.lock();
+        if readable.is_err() && state.table.is_repeated_by(key, save) {
+            return if is_synced { state.apply(&Change::Condemn(key).into()) } else { Ok(()) };
+        }
+        state.table.admits(key, save)?;
+        if save.base.is_some() { readable } else { Ok(()) }
+    }
+
+    /// The chains that [`Self::check_readable`] refuses.
+    pub fn unreadable(&self) -> Vec<ThreadKey> {
+        let mut keys = Vec::from_iter(self.failed_reads.lock().keys().copied());
+        keys.retain(|key| self.check_readable(*key).is_err());
+        keys
     }
 
     /// Sees to the layers that a save has added to.

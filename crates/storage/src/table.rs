@@ -209,6 +209,11 @@ impl Table {
         }
     }
 
+    /// Whether a repair brings the very checkpoint that is held.
+    pub fn is_repeated_by(&self, key: ThreadKey, save: &Save) -> bool {
+        self.threads.get(&key).is_some_and(|held| held.is_repeated_by(save))
+    }
+
     pub fn admits(&self, key: ThreadKey, save: &Save) -> Result<(), Refusal> {
         self.threads.get(&key).unwrap_or(&Held::default()).admits(save)
     }
@@ -437,8 +442,11 @@ impl Held {
 
     /// Whether a repair brings the very checkpoint that has rotted here.
     fn is_mended_by(&self, save: &Save) -> bool {
-        matches!(self.body, Body::Corrupt)
-            && (save.stamp, save.keep, save.base) == (self.chain.stamp, Some(save.stamp), None)
+        matches!(self.body, Body::Corrupt) && self.is_repeated_by(save)
+    }
+
+    fn is_repeated_by(&self, save: &Save) -> bool {
+        (save.stamp, save.keep, save.base) == (self.chain.stamp, Some(save.stamp), None)
             && save.epoch >= self.chain.sealed
     }
 
@@ -506,7 +514,7 @@ fn kept_key(key: ThreadKey) -> Option<ThreadKey> {
 }
 
 /// The thread that something is held for.
-fn owner_key(key: ThreadKey) -> ThreadKey {
+pub fn owner_key(key: ThreadKey) -> ThreadKey {
     let thread = key.thread.rank().map_or(key.thread, |rank| ThreadId(rank & !KEPT_BIT));
     ThreadKey { thread, ..key }
 }

@@ -104,6 +104,7 @@ pub(super) async fn consult(
             *testimony = match chain {
                 Ok(chain) => Testimony::Sealed(now, chain),
                 Err(Refusal::Corrupt) => Testimony::Corrupt,
+                Err(Refusal::Unreadable(_)) => Testimony::Unreadable,
                 Err(_) => Testimony::Silent,
             };
         }

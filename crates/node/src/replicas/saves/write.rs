@@ -89,7 +89,9 @@ pub async fn write(
                     .find(|(key, _)| *key == errand.key)
                 {
                     Some((_, Ok(()))) => Fate::Synced,
-                    Some((_, Err(Refusal::Gap | Refusal::Corrupt))) => Fate::NeedsAllPages,
+                    Some((_, Err(Refusal::Gap | Refusal::Corrupt | Refusal::Unreadable(_)))) => {
+                        Fate::NeedsAllPages
+                    }
                     Some((
                         _,
                         Err(refusal @ (Refusal::Disk(_) | Refusal::Full | Refusal::Restarted)),
