@@ -184,6 +184,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [`A` and `a` replaced each other in a folder that ignores case](bugs/names-that-differ-in-case-replace-each-other.md)
 - [A backup by hard links fails a job](bugs/backup-by-links-fails-a-job.md)
 - [A bare mount point on FUSE was taken for the FUSE mount](bugs/inner-fuse-mount-is-taken-for-the-outer.md)
+- [A batch script's comment sent a secret](bugs/slurm-comment-sends-a-secret.md)
 - [A blackout just after rot in one etcd member lost confirmed writes](bugs/blackout-just-after-rot.md)
 - [A blank, foreign or old catalog erased checkpoints and output](bugs/blank-or-old-catalog.md)
 - [A borrower grew back by copying every thread in full](bugs/spike-regrows-cold.md)
@@ -401,6 +402,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A receiver's crash made its sender's allocation fail](bugs/crash-leaves-mail-in-the-quota.md)
 - [A recovery needed memory that had been given to other threads](bugs/freed-memory-is-needed-again.md)
 - [A refused abort counted as done](bugs/refused-abort-lets-a-cancelled-job-publish.md)
+- [A removed job's credentials stay in the catalog's files](bugs/secrets-linger-in-the-catalog.md)
 - [A rename left a file's time of change](bugs/rename-leaves-the-change-time.md)
 - [A replaced head that came back threw its successor out of etcd](bugs/replaced-head-evicts-its-successor.md)
 - [A replay gave back the storage that was kept for a result](bugs/replay-returns-a-results-reserve.md)
