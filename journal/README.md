@@ -193,6 +193,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A broken rank cost the others their last checkpoint](bugs/broken-rank-skips-the-last-checkpoint.md)
 - [A cache filled its disk with halves of ranges](bugs/cache-fills-a-disk-with-halves.md)
 - [A cache of checked blocks took its node past `--memory`](bugs/cache-and-heaps-pass-the-node.md)
+- [A cancel after a crash dropped a wide rank's output in silence](bugs/cancel-after-a-crash-drops-output-in-silence.md)
 - [A cancel lost a rank's files, though an empty node had room for it](bugs/cancel-loses-files-beside-an-empty-node.md)
 - [A cancel waited for checkpoints that kept failing](bugs/cancel-waits-for-a-checkpoint-that-cannot-fit.md)
 - [A cancelled array hid its failures](bugs/cancelled-array-hides-its-failures.md)

@@ -1,11 +1,8 @@
 #!/usr/bin/env python3
-"""A cancel keeps a job's output and files so far, and commits the rest of a rank with --cpus. If a lost thread's later output is missing,
-`run` and `wait` say so. Here such a rank has written a file and printed, its node dies, and the job is cancelled. The lines and the file
-are gone, no command says so, and `fetch` exits with 0. A rank that has no files gets the notice, and one without --cpus loses nothing.
+"""A cancel keeps a job's output and files so far, and commits the rest of a rank with --cpus. Here such a rank has written a file and printed,
+its node dies, and the job is cancelled. Unless the lines and the file come all the same, a command must say that they may be missing.
 
-Cause: the rank is restored only to be stopped, `close_output` voids all past its checkpoint, and since it has no log
-`is_behind` is false. So it counts as having delivered everything. CONTROL=1 leaves the crash out."""
-# Expected to fail.
+CONTROL=1 leaves the crash out."""
 import os
 from pathlib import Path
 

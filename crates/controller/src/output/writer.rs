@@ -95,6 +95,8 @@ struct Open {
     uncommitted: commits::ByAuthor,
     /// What lies past `confirmed_len`.
     unconfirmed: Vec<(ThreadKey, Output)>,
+    /// See [`Batch::cut_short`]. The catalog has yet to record these.
+    cut_short: Vec<ThreadKey>,
 }
 
 /// What some records would add to the open segment.
@@ -107,6 +109,8 @@ struct Batch {
     tentative: commits::Changes,
     /// How many bytes of tentative records become void.
     rolled_back: Vec<(Author, u64)>,
+    /// The threads that are stopped before they have made again what a lost copy wrote.
+    cut_short: Vec<ThreadKey>,
     added: BTreeMap<ThreadKey, Output>,
     /// The threads that deliver files, with the chunks that they name.
     named: BTreeMap<ThreadKey, Vec<Range<u64>>>,
@@ -164,7 +168,8 @@ impl Writer {
                 batch = open.frame(&records);
             }
         }
-        let Batch { ends, frames, taken, spans, tentative, rolled_back, added, .. } = batch;
+        let Batch { ends, frames, taken, spans, tentative, rolled_back, cut_short, added, .. } =
+            batch;
         if !frames.is_empty() {
             match leader.store.extend(open.segment, &frames) {
                 Ok(longer) => open.segment = longer,
@@ -176,6 +181,7 @@ impl Writer {
             open.ends.extend(&ends);
             open.spans.extend(spans);
             open.unconfirmed.extend(added);
+            open.cut_short.extend(cut_short);
             taken
                 .iter()
                 .for_each(|(thread, stream, bytes)| open.voided.note(*thread, stream, *bytes));
@@ -206,6 +212,7 @@ impl Writer {
             let confirm = |state: &mut State| {
                 state.note_voided_output(job, open.voided.bytes);
                 state.spend_grants(take(&mut open.unconfirmed));
+                open.cut_short.drain(..).for_each(|key| state.note_cut_short(key));
                 state.extend_output(job, segment, &writers)
             };
             leader.decide(confirm).await??;
@@ -237,7 +244,11 @@ impl Open {
             if !is_current {
                 continue;
             }
+            let rollbacks = batch.rolled_back.len();
             let new_len = batch.take_new(record, self);
+            if matches!(stream, Stream::Close(_)) && batch.rolled_back.len() > rollbacks {
+                batch.cut_short.push(*key);
+            }
             let framed_bytes = (batch.frames.len() - before) as u64;
             if framed_bytes == 0 {
                 continue;
@@ -331,6 +342,7 @@ impl Open {
             voided,
             spans: BTreeMap::new(),
             unconfirmed: Vec::new(),
+            cut_short: Vec::new(),
         })
     }
 }

@@ -137,6 +137,13 @@ impl Directory {
         self.ended.push((job, ending::last_outcome(outcome, undelivered.files)));
     }
 
+    /// The thread's stop has voided output that a lost copy wrote past its checkpoint.
+    pub fn note_cut_short(&mut self, key: ThreadKey) {
+        if let Some(entry) = self.entry(key).filter(|entry| !entry.cut_short) {
+            self.put(key, Some(Entry { cut_short: true, ..entry.clone() }));
+        }
+    }
+
     /// The thread cannot be restored, so its job's end must not wait for it.
     pub(super) fn write_off(&mut self, key: ThreadKey) {
         if let Some(entry) = self.entry(key).filter(|entry| entry.may_have_more()) {
