@@ -319,6 +319,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A link through a link read another task's result](bugs/link-through-a-link-gives-another-tasks-file.md)
 - [A link to a folder led to another task's file, or to only part of the folder](bugs/tasks-link-leads-to-another-tasks-file.md)
 - [A link's memory was freed under a worker that was stopped](bugs/link-is-freed-under-a-worker.md)
+- [A listing in JSON printed a tenant's control characters](bugs/json-listing-prints-a-tenants-escapes.md)
 - [A listing returned files that were made during it](bugs/listing-returns-files-made-during-it.md)
 - [A living process had no folder in `/proc`, and the user had no name](bugs/living-process-has-no-proc-folder.md)
 - [A lone controller's disk is the only copy](bugs/lone-controllers-disk-is-the-only-copy.md)
@@ -548,6 +549,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [An input that was written over lost its mode](bugs/overwritten-input-loses-its-mode.md)
 - [An input's base name is in a result's way](bugs/base-name-is-in-a-results-way.md)
 - [An input's empty folder did not exist for the job](bugs/empty-input-folder.md)
+- [An input's name forged a line in a node's log](bugs/file-name-forges-a-line-in-a-nodes-log.md)
 - [An interrupted `run` left its job running](bugs/interrupts-leave-the-job-running.md)
 - [An MPI wait for ranks that had ended hung, unless it named one](bugs/mpi-waits-for-ended-ranks.md)
 - [An old crash of a receiver that polls slowly made an allocation hang](bugs/old-crash-hangs-an-allocation.md)

@@ -53,7 +53,7 @@ impl Args {
             "no node that is up declares a rack; start each with --rack NAME"
         );
         match self.format.json {
-            true => show::line(serde_json::to_string_pretty(&health)?)?,
+            true => show::json(&health)?,
             false => show::line(describe(&health))?,
         }
         Ok(self.status(&health))

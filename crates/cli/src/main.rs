@@ -285,7 +285,7 @@ fn log_to_stderr() {
     let log = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_ansi(false)
-        .with_writer(io::stderr)
+        .with_writer(|| show::LogLines(io::stderr()))
         // Or it would panic on being unable to say that the log's disk is full.
         .log_internal_errors(false);
     // JSON gives a log collector each field by name. It is off because people read plain lines more

@@ -31,11 +31,29 @@ impl Format {
         cells: impl Fn(&T) -> [String; N],
     ) -> Result<()> {
         if self.json {
-            return line(serde_json::to_string_pretty(items)?);
+            return json(items);
         }
         let rows = [headings.map(String::from)].into_iter().chain(items.iter().map(cells));
         line(table(rows.collect()))
     }
+}
+
+/// JSON allows the control characters from U+007F on in a string, but some terminals obey them.
+pub fn json(value: impl Serialize) -> Result<()> {
+    let text = serde_json::to_string_pretty(&value)?;
+    line(escaped(&text, |it| it.is_control() && it != '\n'))
+}
+
+/// Spells the chosen characters as JSON would.
+fn escaped(text: &str, is_chosen: impl Fn(char) -> bool) -> String {
+    let mut all = String::with_capacity(text.len());
+    for letter in text.chars() {
+        match is_chosen(letter) {
+            true => all += &format!("\\u{:04x}", u32::from(letter)),
+            false => all.push(letter),
+        }
+    }
+    all
 }
 
 pub fn table<const N: usize>(rows: Vec<[String; N]>) -> String {
@@ -72,6 +90,21 @@ pub fn write_all(stream: impl AsFd, mut bytes: &[u8]) -> io::Result<()> {
 /// Unlike `println!`, does not panic when the reader has gone.
 pub fn line(text: impl Display) -> Result<()> {
     Ok(write_all(io::stdout().lock(), format!("{text}\n").as_bytes())?)
+}
+
+/// Takes one entry of a log at each write, and keeps it to one line of text, whatever names it has from tenants.
+pub struct LogLines<W>(pub W);
+
+impl<W: io::Write> io::Write for LogLines<W> {
+    fn write(&mut self, entry: &[u8]) -> io::Result<usize> {
+        let text = String::from_utf8_lossy(entry.strip_suffix(b"\n").unwrap_or(entry));
+        self.0.write_all((escaped(&text, char::is_control) + "\n").as_bytes())?;
+        Ok(entry.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
 }
 
 /// A remark of Tidewater's own, marked as such, on stderr.

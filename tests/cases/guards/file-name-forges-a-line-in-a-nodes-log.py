@@ -1,13 +1,9 @@
 #!/usr/bin/env python3
-# Expected to fail.
 # Needs root.
 """Names that users choose stay text in the members' logs, which operators and their alerts read line by line.
 
-A tenant names an input with a line break, followed by words that look like a line of the log. The input is too large for a node's disk.
-The node's log then has the tenant's line as one of its own.
-
-Cause: `on_unstorable_file` (node/src/hosting/unfit.rs) puts the bare name in the message that `give_job_back` logs, and `check`
-(controller/src/api/submit.rs) lets control characters into names. CONTROL=1 has a space in place of the line break."""
+A tenant names an input with a line break, followed by words that look like a line of the log. The input is too large for a node's disk,
+so the node logs its name. CONTROL=1 has a space in place of the line break."""
 from guards_rig import CONTROL, ORDINARY, tenant
 from rig import SCRATCH, Cluster, build, missed, until, verdict
 

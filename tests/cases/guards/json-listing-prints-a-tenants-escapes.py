@@ -1,12 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""Words that tenants choose must not get to drive an operator's terminal. The tables see to that.
+"""Words that tenants choose must not get to drive an operator's terminal.
 
-A tenant's job has an argument with the one-character form of an escape sequence (U+009B), which some terminals obey. The administrator's `jobs --json`
-prints it as it is. JSON could carry it as `\\u009b`.
-
-Cause: `Format::list` (cli/src/show.rs) prints what serde_json makes, and that escapes only the control characters below U+0020.
-CONTROL=1 uses ESC, which it does escape."""
+A tenant's job has an argument with the one-character form of an escape sequence (U+009B), which some terminals obey. The administrator's
+`jobs --json` must spell it out. CONTROL=1 uses ESC."""
 from guards_rig import CONTROL, ORDINARY, tenant
 from rig import Cluster, build, cannot_tell, verdict
 
