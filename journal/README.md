@@ -185,6 +185,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A backup by hard links fails a job](bugs/backup-by-links-fails-a-job.md)
 - [A backup that was restored at new addresses never got a leader](bugs/restore-at-a-new-address.md)
 - [A bare mount point on FUSE was taken for the FUSE mount](bugs/inner-fuse-mount-is-taken-for-the-outer.md)
+- [A batch script's comment sent a secret](bugs/slurm-comment-sends-a-secret.md)
 - [A blackout just after rot in one etcd member lost confirmed writes](bugs/blackout-just-after-rot.md)
 - [A blank, foreign or old catalog erased checkpoints and output](bugs/blank-or-old-catalog.md)
 - [A borrower grew back by copying every thread in full](bugs/spike-regrows-cold.md)
@@ -193,6 +194,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A broken rank cost the others their last checkpoint](bugs/broken-rank-skips-the-last-checkpoint.md)
 - [A cache filled its disk with halves of ranges](bugs/cache-fills-a-disk-with-halves.md)
 - [A cache of checked blocks took its node past `--memory`](bugs/cache-and-heaps-pass-the-node.md)
+- [A cancel after a crash dropped a wide rank's output in silence](bugs/cancel-after-a-crash-drops-output-in-silence.md)
 - [A cancel lost a rank's files, though an empty node had room for it](bugs/cancel-loses-files-beside-an-empty-node.md)
 - [A cancel waited for checkpoints that kept failing](bugs/cancel-waits-for-a-checkpoint-that-cannot-fit.md)
 - [A cancelled array hid its failures](bugs/cancelled-array-hides-its-failures.md)
@@ -249,8 +251,10 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A fetched link to an input read another file](bugs/fetched-link-to-an-input-leads-elsewhere.md)
 - [A few seconds of short sleeps left a pthread's turn at five minutes](bugs/ticks-leave-a-long-turn.md)
 - [A field that was skipped on one side still changed a value](bugs/one-sided-field-changes-a-value.md)
+- [A FIFO was dropped with no notice](bugs/fifo-is-dropped-without-a-notice.md)
 - [A file that a script wrote beside itself was dropped](bugs/results-beside-a-script-vanish.md)
 - [A file that was cut short crashed its worker, and that counted against the job](bugs/damaged-file-crashes-a-worker.md)
+- [A file that was moved to /tmp and rewritten there was destroyed](bugs/file-sorted-in-tmp-is-destroyed.md)
 - [A file that was written until a small limit was lost](bugs/file-written-until-a-small-limit-is-lost.md)
 - [A file that was written until `EDQUOT` was lost](bugs/file-written-until-the-limit-is-lost.md)
 - [A file was refused with a fifth of the memory still free](bugs/file-grows-by-too-much.md)
@@ -318,6 +322,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A link through a link read another task's result](bugs/link-through-a-link-gives-another-tasks-file.md)
 - [A link to a folder led to another task's file, or to only part of the folder](bugs/tasks-link-leads-to-another-tasks-file.md)
 - [A link's memory was freed under a worker that was stopped](bugs/link-is-freed-under-a-worker.md)
+- [A listing in JSON printed a tenant's control characters](bugs/json-listing-prints-a-tenants-escapes.md)
 - [A listing returned files that were made during it](bugs/listing-returns-files-made-during-it.md)
 - [A living process had no folder in `/proc`, and the user had no name](bugs/living-process-has-no-proc-folder.md)
 - [A lone controller's disk is the only copy](bugs/lone-controllers-disk-is-the-only-copy.md)
@@ -403,6 +408,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A receiver's crash made its sender's allocation fail](bugs/crash-leaves-mail-in-the-quota.md)
 - [A recovery needed memory that had been given to other threads](bugs/freed-memory-is-needed-again.md)
 - [A refused abort counted as done](bugs/refused-abort-lets-a-cancelled-job-publish.md)
+- [A removed job's credentials stay in the catalog's files](bugs/secrets-linger-in-the-catalog.md)
 - [A rename left a file's time of change](bugs/rename-leaves-the-change-time.md)
 - [A replaced head that came back threw its successor out of etcd](bugs/replaced-head-evicts-its-successor.md)
 - [A replay gave back the storage that was kept for a result](bugs/replay-returns-a-results-reserve.md)
@@ -547,6 +553,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [An input that was written over lost its mode](bugs/overwritten-input-loses-its-mode.md)
 - [An input's base name is in a result's way](bugs/base-name-is-in-a-results-way.md)
 - [An input's empty folder did not exist for the job](bugs/empty-input-folder.md)
+- [An input's name forged a line in a node's log](bugs/file-name-forges-a-line-in-a-nodes-log.md)
 - [An interrupted `run` left its job running](bugs/interrupts-leave-the-job-running.md)
 - [An MPI wait for ranks that had ended hung, unless it named one](bugs/mpi-waits-for-ended-ranks.md)
 - [An old crash of a receiver that polls slowly made an allocation hang](bugs/old-crash-hangs-an-allocation.md)
@@ -782,6 +789,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Two input folders with the same base name were merged](bugs/input-folders-are-merged.md)
 - [Two OS threads that wait on channels missed the end of a server](bugs/two-askers-miss-a-servers-end.md)
 - [Two pthreads that computed starved one that slept](bugs/two-workers-starve-a-ticking-pthread.md)
+- [Two read errors condemned a sound checkpoint](bugs/read-errors-condemn-a-checkpoint.md)
 - [Two tenants' tasks took one name](bugs/two-tenants-tasks-race-for-a-name.md)
 - [Two torn pages cost a node its whole store](bugs/blackout-tears-two-pages.md)
 - [Two uploads at once made one leader after another give way](bugs/two-uploads-unseat-every-leader.md)
