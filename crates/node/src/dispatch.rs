@@ -127,6 +127,9 @@ fn on_notice(node: &Arc<Node>, sender: Arc<str>, notice: Notice) {
 fn on_request(node: &Arc<Node>, sender: Arc<str>, request: Request, responder: Responder) {
     let holder = node.clone();
     match request {
+        // The call fails, as if the node were still down.
+        Request::Seal(..) | Request::Verify(_) | Request::VerifyVolume(_)
+            if node.may_have_anothers_folder() => {}
         Request::Move { job, threads, to } => {
             post(node, move |session| session.move_by_hand(job, threads, to, responder))
         }
@@ -189,6 +192,9 @@ async fn on_stream(node: &Arc<Node>, stream: BulkStream) -> io::Result<()> {
         Opening::Save { holder, tenant, keys } => {
             let take = serve::take_saves(node, tenant, sender, holder, &keys, writer, reader);
             unless_disk_hangs(node, take).await
+        }
+        Opening::WriteChunks(..) if node.may_have_anothers_folder() => {
+            Err(io::Error::other("this node has not joined"))
         }
         Opening::WriteChunks(name, room) => {
             replica::take_chunks(node, tenant, (name, room), writer, reader).await

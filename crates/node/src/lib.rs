@@ -77,6 +77,8 @@ struct Node {
     endpoint: Endpoint,
     controllers: Controllers,
     joined: tokio::sync::Notify,
+    /// Whether a leader has admitted this process, and so agreed that its folder goes with its name.
+    was_admitted: std::sync::atomic::AtomicBool,
     volumes_changed: tokio::sync::Notify,
     chains: Chains,
     volumes: VolumeStore,
@@ -185,6 +187,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         post_copy: features.post_copy,
         controllers: Controllers::new(endpoint.clone(), args.controllers, affiliation),
         joined: Default::default(),
+        was_admitted: Default::default(),
         volumes_changed: Default::default(),
         endpoint,
         chains,

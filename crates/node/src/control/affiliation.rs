@@ -7,7 +7,7 @@
 use crate::Node;
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
 use tidewater_model::JobId;
 use tidewater_protocol::lineage::{Affiliation, Position};
@@ -50,6 +50,11 @@ pub async fn keep_saving(node: Arc<Node>) {
 }
 
 impl Node {
+    /// If so, what the folder lacks is not known to be lost, and what it takes is not known to be kept.
+    pub fn may_have_anothers_folder(&self) -> bool {
+        !self.was_admitted.load(Relaxed)
+    }
+
     /// Whether the job is another catalog's, so that what this one says of it means nothing.
     pub fn is_set_aside(&self, job: JobId) -> bool {
         self.controllers.affiliation().is_set_aside(job)

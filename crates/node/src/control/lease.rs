@@ -9,7 +9,7 @@ use crate::control::controllers::RETRY;
 use crate::session::{Handle, Session};
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
 use tidewater_protocol::entry::Seat;
 use tidewater_protocol::wire::control::{Counters, Reply, Request, Turn};
@@ -60,6 +60,7 @@ async fn join(node: &Node) -> (Seat, Duration) {
         match node.controllers.ask(&request, Duration::from_secs(2)).await {
             Some(Reply::Joined { seat, lease, position, included }) => {
                 node.controllers.affiliation().join(position, &included);
+                node.was_admitted.store(true, Relaxed);
                 node.joined.notify_one();
                 return (seat, lease);
             }

@@ -70,6 +70,9 @@ pub async fn read(
 ) -> io::Result<Option<Chunk>> {
     let read = on_disk(node, tenant, move |node| node.volumes.read(name, id)).await;
     if matches!(read, Ok(None)) {
+        if node.may_have_anothers_folder() {
+            return Err(io::Error::other("this node has not joined"));
+        }
         node.volume_upkeep.note_damage(name, id);
     }
     read.map_err(io::Error::other)
