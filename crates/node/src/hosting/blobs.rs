@@ -256,22 +256,30 @@ impl Library {
             return checksums;
         }
         loop {
-            match self.copy_from_controllers(node, digest, haste).await {
+            let mut copied = self.copy_from_controllers(node, digest, haste).await;
+            // Other jobs may leave a little to free at every try, so making room earns only one more.
+            if copied.is_err() && Self::free_all_waste(node).await {
+                copied = self.copy_from_controllers(node, digest, haste).await;
+            }
+            match copied {
                 Ok(checksums) => return checksums,
-                Err(error) => Self::on_failed_copy(node, digest, error).await,
+                Err(error) => self.on_failed_copy(node, digest, error),
             }
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
     }
 
-    async fn on_failed_copy(node: &Arc<Node>, digest: Digest, error: io::Error) {
+    /// Removes both unused blobs and dead pages. Says whether there were any.
+    async fn free_all_waste(node: &Arc<Node>) -> bool {
+        let node = node.clone();
+        let free = move || node.library.make_room() | node.chains.free_dead_pages();
+        spawn_blocking(free).await.unwrap_or(false)
+    }
+
+    fn on_failed_copy(&self, node: &Node, digest: Digest, error: io::Error) {
         tracing::warn!("cannot store {digest}, and will try again: {error}");
-        let sweeper = node.clone();
-        let make_room = move || sweeper.library.make_room() || sweeper.chains.free_dead_pages();
-        if !spawn_blocking(make_room).await.unwrap_or(false)
-            && let Some(session) = &*node.session.lock()
-        {
-            _ = node.library.unstorable.send((digest, error.to_string()));
+        if let Some(session) = &*node.session.lock() {
+            _ = self.unstorable.send((digest, error.to_string()));
             session.post(move |session| session.on_unstorable_file(digest, &error));
         }
     }
