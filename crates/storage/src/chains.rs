@@ -168,7 +168,7 @@ impl Chains {
         self.store().note(Change::DropKept(key, save))
     }
 
-    /// Makes room for other files on this disk, out of pages that no checkpoint needs. Says whether there were any.
+    /// Makes room for other files on this disk, out of free slots and pages that no checkpoint needs. Says whether there were any.
     pub fn free_dead_pages(&self) -> bool {
         reclaim::run_for_others(self.store())
     }

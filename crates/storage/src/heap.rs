@@ -166,7 +166,12 @@ impl Heap {
     pub fn is_bloated(&self) -> bool {
         let used = self.free.lock().used() * PAGE_BYTES;
         let slack = (used / 2).max((4 * used).min(32 << 20));
-        self.file.metadata().is_ok_and(|file| file.blocks() * 512 > used + slack)
+        self.allocated_bytes() > used + slack
+    }
+
+    /// How much of the disk the file takes, or 0 if that cannot be told.
+    pub fn allocated_bytes(&self) -> u64 {
+        self.file.metadata().map_or(0, |file| file.blocks() * 512)
     }
 
     /// Whether, with so many more slots, the disk would still have room for the whole file again.

@@ -48,10 +48,13 @@ pub fn run(store: &Arc<Store>) -> RwLockWriteGuard<'_, ()> {
     turn
 }
 
-/// Gives the blocks back for the disk's other users. Says whether there were any.
+/// Gives the blocks of dead pages and free slots back for the disk's other users. Says whether there were any.
 pub fn run_for_others(store: &Arc<Store>) -> bool {
     let _turn = store.turns.reclaim();
-    !discard_dead_pages(store).is_empty()
+    let had_dead_pages = !discard_dead_pages(store).is_empty();
+    let before = store.heap.allocated_bytes();
+    store.heap.trim();
+    had_dead_pages || store.heap.allocated_bytes() < before
 }
 
 /// Frees what needs no room in the journal either, so that its renewal may be tried again.
