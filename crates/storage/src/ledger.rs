@@ -89,7 +89,12 @@ impl State {
 
     /// Applies a change, to be synced with the next group. One that the journal has no room for
     /// still takes effect, and the next journal will show it.
+    ///
+    /// A restore that waits repeats its seals without end, so those take no room. A sync still waits for the first.
     pub fn apply(&mut self, entry: &Entry) -> Result<(), Refusal> {
+        if self.table.is_repeated_seal(&entry.change) {
+            return Ok(());
+        }
         self.table.apply(&entry.change, &mut self.retired)?;
         self.applied += 1;
         if let Some(carried) = &mut self.carried {
@@ -165,7 +170,9 @@ impl Ledger {
         let reserve = if only_seals { RESERVE / 2 } else { RESERVE };
         loop {
             let state = self.lock();
-            if state.fits(bytes, reserve) {
+            let is_repeat = |entry: &Entry| state.table.is_repeated_seal(&entry.change);
+            if state.fits(bytes, reserve) || state.broken.is_none() && entries.iter().all(is_repeat)
+            {
                 return Ok(state);
             }
             drop(state);

@@ -161,6 +161,21 @@ impl Table {
         }
     }
 
+    /// Whether this is a seal that would be accepted, and would alter nothing.
+    pub fn is_repeated_seal(&self, change: &Change) -> bool {
+        let (key, epoch, wanted) = match *change {
+            Change::Seal(key, epoch) => (key, epoch, None),
+            Change::Revert(key, epoch, stamp) => (key, epoch, Some(stamp)),
+            _ => return false,
+        };
+        let chain = |key| self.threads.get(&key).map(|held| &held.chain);
+        let kept = kept_key(key).and_then(chain).map(|kept| kept.stamp);
+        let wanted = wanted.filter(|_| wanted == kept);
+        chain(key).is_some_and(|chain| {
+            chain.sealed == epoch && !wanted.is_some_and(|stamp| chain.gives_way_to(stamp, epoch))
+        })
+    }
+
     /// What the chain has, if it can be believed.
     pub fn summary(&self, key: ThreadKey) -> Result<Summary, Refusal> {
         let Summary { stamp, log } = self.chain(key)?.summary();

@@ -5,7 +5,7 @@
 use crate::kit::*;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{env, fs, io::Write, path::Path, process::Command};
-use tidewater_model::Epoch;
+use tidewater_model::{Epoch, JobId, ThreadKey};
 use tidewater_protocol::chain::{Refusal, Save};
 use tidewater_storage::Chains;
 
@@ -77,6 +77,20 @@ fn refused_writes_leave_no_trace_and_succeed_once_there_is_room() {
 }
 
 #[test]
+fn repeated_seals_do_not_use_up_the_journal() {
+    on_a_small_disk(|disk| {
+        let chains = Chains::open(disk.join("chains")).unwrap();
+        Memory::of(1).save(&chains, KEY).unwrap();
+        fill(disk);
+        append_until_refused(&chains);
+        for (epoch, wanted) in [(2, None), (4, Some(stamp(1))), (6, Some(stamp(9)))] {
+            let seal = || chains.revert(vec![(KEY, Epoch(EPOCH.0 + epoch), wanted)]).remove(0);
+            (0..1000).for_each(|_| _ = seal().unwrap());
+        }
+    });
+}
+
+#[test]
 fn a_disk_that_checkpoints_have_filled_can_be_emptied() {
     on_a_small_disk(|disk| {
         let chains = Chains::open(disk).unwrap();
@@ -87,6 +101,21 @@ fn a_disk_that_checkpoints_have_filled_can_be_emptied() {
         chains.forget_job(JOB);
         eventually("there is room", || Memory::of(1500).save(&chains, KEY).is_ok());
         Memory::of(1500).check(&chains, KEY).unwrap();
+    });
+}
+
+#[test]
+fn free_slots_give_way_to_other_files() {
+    on_a_small_disk(|disk| {
+        let chains = Chains::open(disk.join("chains")).unwrap();
+        let (memory, job) = (Memory::of(1000), JobId(JOB.0 + 1));
+        memory.save(&chains, ThreadKey { job, ..KEY }).unwrap();
+        memory.save(&chains, KEY).unwrap();
+        fill(disk);
+        chains.forget_job(job);
+        assert!(chains.free_dead_pages());
+        fs::write(disk.join("input"), vec![1; 3 << 20]).unwrap();
+        memory.check(&chains, KEY).unwrap();
     });
 }
 
