@@ -6,7 +6,9 @@
 //! the moment when its last missing one is delivered, so only a frozen thread's is sure to be complete.
 
 use crate::kernel::{
-    check, descriptors, huge_pages, lease_clock,
+    check, descriptors,
+    dying::DeathWatch,
+    huge_pages, lease_clock,
     pagemap::{Pagemap, Writes},
     read_clock,
     userfault::Userfault,
@@ -47,6 +49,7 @@ struct Inner {
     pid: Pid,
     /// While this lives, `pid` can mean no other process.
     child: Weak<Child>,
+    death: DeathWatch,
     /// Where the worker leaves its `Handles`.
     hatch: Mutex<Option<UnixDatagram>>,
     handles: OnceLock<Handles>,
@@ -72,6 +75,7 @@ impl Memory {
         Self(Arc::new(Inner {
             pid,
             child,
+            death: DeathWatch::of(pid),
             hatch: Mutex::new(Some(hatch)),
             handles: OnceLock::new(),
             page,
@@ -122,7 +126,7 @@ impl Memory {
                 other => other?,
             }
         }
-        pagemap.check_alive()?;
+        self.check_alive()?;
         Ok(Scan {
             present: present.into(),
             written: PageSet::from(written).difference(clean),
@@ -148,7 +152,15 @@ impl Memory {
             }
         }
         // Also proves that the process id was still the worker's.
-        handles.pagemap.check_alive()
+        self.check_alive()
+    }
+
+    /// Fails if the worker may have lost pages by now, through its death.
+    fn check_alive(&self) -> io::Result<()> {
+        if self.0.death.is_dying() {
+            return Err(io::Error::other("the worker has died"));
+        }
+        self.handles()?.pagemap.check_alive()
     }
 
     /// Puts `bytes` at `pages` of a prepared thread, over whatever is there. They do not count as written

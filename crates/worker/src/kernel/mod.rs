@@ -2,6 +2,7 @@
 
 pub mod counter;
 pub mod descriptors;
+pub mod dying;
 pub mod huge_pages;
 pub mod pagemap;
 pub mod slice;

@@ -145,7 +145,7 @@ impl Pagemap {
         Ok(entry & PRESENT_OR_SWAPPED != 0 && entry & MARKER_ENTRY == 0)
     }
 
-    /// Fails once the process has begun to lose its memory. A scan would just find nothing.
+    /// Fails once the process has left its address space. A scan would just find nothing.
     pub fn check_alive(&self) -> io::Result<()> {
         match self.0.read_at(&mut [0; 8], 0)? {
             0 => Err(io::Error::other("the worker has died")),
