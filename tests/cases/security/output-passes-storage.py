@@ -15,14 +15,14 @@ def tenant(cluster, name, *quota):
 
 program = build(HERE / "ordinary.c")
 with Cluster(nodes=8, heads=3, cpus=0.25, memory="512MiB") as cluster:
-    config = tenant(cluster, "small", "--max-storage", "2MiB")
+    config = tenant(cluster, "small", "--max-storage", "2MiB", "--max-threads", 1)
     moment = int(time.time()) + 8
     # None may print until all are admitted, however long that takes.
-    gate = cluster.detach(program, "--", "at", moment - 4, "print", 0, config=config)
-    cluster.call("suspend", gate)
+    in_the_way = cluster.detach(program, "--", "rest", config=config)
     for _ in range(40):
-        cluster.detach("--after", gate, program, "--", "at", moment, "print", 900, config=config)
-    cluster.call("resume", gate)
+        cluster.detach("--queue", program, "--", "at", moment, "print", 900, config=config)
+    cluster.call("tenant", "set", "small", "--max-threads", 41)
+    cluster.call("cancel", "--force", in_the_way)
     if not until(lambda: all(it["ended_at"] for it in cluster.listing("jobs")), 90):
         cannot_tell("the jobs did not end")
     stored = next(it["storage_bytes"] for it in cluster.listing("tenant", "list") if it["name"] == "small")
