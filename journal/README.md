@@ -180,11 +180,15 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [`--time` counted waits for the cluster](bugs/time-limit-counts-a-silent-node.md)
 - [`--time` counted work that a crash had undone](bugs/time-limit-counts-redone-work.md)
 - [A `-ffast-math` program's answer depended on where it ran](bugs/fast-math-depends-on-placement.md)
+- [0.3.0's fetch dropped results in silence](bugs/older-fetch-drops-results-in-silence.md)
+- [`--overwrite` left an earlier job's file stale](bugs/overwrite-leaves-an-earlier-jobs-file-stale.md)
 - [A 32-bit call ended a job early, with status 0](bugs/32-bit-call-ends-a-job.md)
 - [`A` and `a` replaced each other in a folder that ignores case](bugs/names-that-differ-in-case-replace-each-other.md)
 - [A backup by hard links fails a job](bugs/backup-by-links-fails-a-job.md)
 - [A backup that was restored at new addresses never got a leader](bugs/restore-at-a-new-address.md)
 - [A bare mount point on FUSE was taken for the FUSE mount](bugs/inner-fuse-mount-is-taken-for-the-outer.md)
+- [A batch script had no TMPDIR](bugs/slurm-script-has-no-tmpdir.md)
+- [A batch script lost variables that it named](bugs/slurm-script-loses-named-variables.md)
 - [A batch script's comment sent a secret](bugs/slurm-comment-sends-a-secret.md)
 - [A blackout just after rot in one etcd member lost confirmed writes](bugs/blackout-just-after-rot.md)
 - [A blank, foreign or old catalog erased checkpoints and output](bugs/blank-or-old-catalog.md)
@@ -210,6 +214,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A child that was lost as its job succeeded delivered older files](bugs/lost-child-delivers-older-files.md)
 - [A child's last line was lost if it had no newline](bugs/unfinished-line-is-lost.md)
 - [A cluster of one machine never checkpointed again once it had known a second](bugs/single-machine-never-again.md)
+- [A command could abort as it exited](bugs/run-aborts-as-it-exits.md)
 - [A controller that reached itself at a translated address counted its disk twice](bugs/translated-address-counts-a-disk-twice.md)
 - [A controller that slept for two weeks deleted every ended job as it woke](bugs/sleeping-controller-forgets-jobs.md)
 - [A controller took itself for one more controller](bugs/controller-is-its-own-peer.md)
@@ -254,12 +259,14 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A FIFO was dropped with no notice](bugs/fifo-is-dropped-without-a-notice.md)
 - [A file that a script wrote beside itself was dropped](bugs/results-beside-a-script-vanish.md)
 - [A file that was cut short crashed its worker, and that counted against the job](bugs/damaged-file-crashes-a-worker.md)
+- [A file that was moved to /tmp and changed there was destroyed](bugs/file-changed-in-tmp-is-destroyed.md)
 - [A file that was moved to /tmp and rewritten there was destroyed](bugs/file-sorted-in-tmp-is-destroyed.md)
 - [A file that was written until a small limit was lost](bugs/file-written-until-a-small-limit-is-lost.md)
 - [A file that was written until `EDQUOT` was lost](bugs/file-written-until-the-limit-is-lost.md)
 - [A file was refused with a fifth of the memory still free](bugs/file-grows-by-too-much.md)
 - [A file's cache took the program's memory](bugs/file-cache-takes-the-programs-memory.md)
 - [A finished job waited for ever for a child that it did not need](bugs/lost-child-holds-up-success.md)
+- [A first round committed a point whose holders had been dismissed](bugs/first-round-commits-dismissed-holders.md)
 - [A folder of a few thousand files could not be an input](bugs/folder-of-many-inputs.md)
 - [A folder that could not be synced was published in for ever](bugs/folder-that-cannot-be-synced-stops-publishing.md)
 - [A folder that was moved to another volume stopped all publishing there](bugs/larger-volume-stops-publishing-for-a-week.md)
@@ -274,11 +281,15 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A hung disk cost its node the lease](bugs/hung-disk-costs-its-node-the-lease.md)
 - [A hung disk stopped its node, and threads on other nodes with it](bugs/hung-disk-stops-its-node.md)
 - [A hung disk used up a time limit](bugs/hung-disk-uses-up-a-time-limit.md)
+- [A job after another tenant's read stale files](bugs/job-after-another-tenants-reads-stale-files.md)
+- [A job after one of 0.3.0 read stale files](bugs/job-after-an-older-one-reads-stale-files.md)
 - [A job computed from damaged code or a damaged mapping, and its node died before anybody noticed](bugs/mapped-input-rots.md)
 - [A job could not remove an input folder](bugs/rule-cannot-remove-its-output-folder.md)
+- [A job destroyed write-protected files](bugs/write-protected-files-are-destroyed.md)
 - [A job found other commands, libraries and locales than the shell does](bugs/job-found-other-commands.md)
 - [A job gave way and came straight back](bugs/job-gives-way-and-comes-straight-back.md)
 - [A job grew beyond the cluster while some of it was on disk](bugs/job-outgrows-the-cluster-from-disk.md)
+- [A job of 0.3.0 was charged twice for its results](bugs/upgrade-charges-a-jobs-results-twice.md)
 - [A job read a damaged input, and its node died before anybody noticed](bugs/rotten-input-and-a-dead-node.md)
 - [A job succeeded without its unjoined children's files and output](bugs/unjoined-children-lose-their-results.md)
 - [A job that a slow store admitted read a later input](bugs/slow-submission-reads-a-later-input.md)
@@ -286,9 +297,11 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A job that ended just after a crash delivered old files in silence](bugs/cancel-after-a-crash-loses-files.md)
 - [A job that failed or was cancelled lost what its other ranks had printed](bugs/failed-job-loses-its-last-output.md)
 - [A job that had given way never came back](bugs/job-that-gave-way-never-comes-back.md)
+- [A job that its mail had stopped hung for ever, once a rank had moved](bugs/moved-mail-past-quota.md)
 - [A job that still ran gave way for good](bugs/job-that-still-runs-gives-way-for-good.md)
 - [A job that waited for quota stopped its tenant's queue](bugs/job-that-waits-for-quota-stops-the-whole-queue.md)
 - [A job that was admitted unlisted missed a removed input](bugs/late-listing-misses-a-removed-file.md)
+- [A job that was denied AVX-512 chose code for it](bugs/unlike-machines-choose-avx512-code.md)
 - [A job that was ending did not say that the controllers' disks were full](bugs/ending-job-hides-a-full-disk.md)
 - [A job that was ending gave up its files when the other nodes were silent](bugs/cancel-in-a-power-cut.md)
 - [A job that was suspended in a replay lost lines](bugs/suspension-in-a-replay-loses-lines.md)
@@ -306,13 +319,16 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A job's own trial of its output folder failed its late listing](bugs/own-probe-fails-a-late-listing.md)
 - [A job's success waited for a second machine that it did not need](bugs/success-waits-for-a-second-machine.md)
 - [A join hid a child's failure after it had returned](bugs/join-hides-a-late-failure.md)
+- [A key hid its user's linked folder](bugs/key-hides-the-users-linked-folder.md)
 - [A key that was used again got the old job's id](bugs/reused-key-gets-old-job-id.md)
 - [A large Go program crashed as it started](bugs/go-loses-its-zero-register.md)
 - [A large queued job held up other tenants for as long as an overtaker ran](bugs/lasting-overtaker-holds-other-queues.md)
 - [A large tenant's lag stopped at what small ones could owe](bugs/large-tenants-lag-stops.md)
+- [A later job destroyed an edit that kept a file's time](bugs/later-job-destroys-an-edit-that-kept-its-time.md)
 - [A leader whose disk failed its syncs led for ever](bugs/leader-cannot-sync.md)
 - [A leader whose disk hung led for ever](bugs/controller-disk-hangs.md)
 - [A leader whose disk was full led for ever](bugs/leader-with-a-full-disk-leads-for-ever.md)
+- [A leader with a full disk failed a job that read an earlier one's file](bugs/full-leader-fails-a-later-job.md)
 - [A leader with no room for one input held up its job for ever, and refused uploads](bugs/leader-has-no-room-for-an-input.md)
 - [A leftover in `TMPDIR` failed a Snakemake rule](bugs/rule-fails-by-a-leftover-in-tmpdir.md)
 - [A light tenant got half its share after a recovery](bugs/light-tenant-short-after-a-recovery.md)
@@ -329,6 +345,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A lone replacement head answered for the cluster](bugs/lone-replacement-answers-for-the-cluster.md)
 - [A lone thread stayed on too small a node](bugs/lone-thread-stays-on-a-small-node.md)
 - [A long log killed its worker](bugs/long-log-kills-the-worker.md)
+- [A long message to itself killed a thread's worker](bugs/long-message-to-itself-kills-the-worker.md)
 - [A long reason crashed the administrator's `jobs`](bugs/long-reason-crashes-the-administrators-listing.md)
 - [A loop over a pipe ran one job](bugs/loop-over-a-pipe-runs-one-job.md)
 - [A loop that started many short pthreads was refused](bugs/many-short-pthreads.md)
@@ -343,10 +360,13 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A message that fitted on no node had its receiver moved for ever](bugs/message-fits-nowhere.md)
 - [A message was dropped if its receiver's worker died during a move](bugs/message-lost-in-a-move.md)
 - [A misspelt limit was confirmed and ignored, and bad bodies had unlisted statuses](bugs/bad-bodies.md)
+- [A mode was lost beside another task's append](bugs/mode-is-lost-beside-anothers-append.md)
 - [A module got the system's library in place of its environment's](bugs/programs-rpath-is-not-searched-for-modules.md)
 - [A moment's claim to very many threads kept many CPUs](bugs/moments-claim-keeps-many-cpus.md)
 - [A move for memory left a coupled job uneven](bugs/rank-takes-a-new-jobs-room.md)
 - [A mutex with priority inheritance let two pthreads in](bugs/inheriting-mutex-does-not-exclude.md)
+- [A named output in /tmp was dropped](bugs/named-output-in-tmp-is-dropped.md)
+- [A new file was appended to a backup](bugs/new-file-is-appended-to-a-backup.md)
 - [A new job waited for what another had lost](bugs/new-job-waits-for-what-another-lost.md)
 - [A new leader counted old recoveries again](bugs/new-leader-counts-recoveries-again.md)
 - [A new leader forgot that a job had been set back](bugs/new-leader-forgets-a-setback.md)
@@ -361,6 +381,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A node on another's folder, or under another name, deleted its copies](bugs/wrong-folder-deletes-copies.md)
 - [A node that could not start a kernel thread went deaf, or wedged a move](bugs/no-kernel-thread.md)
 - [A node that died together with the leader did not set its job back](bugs/loss-with-the-leader-gets-no-setback.md)
+- [A node that had not joined deleted another's large files](bugs/unjoined-node-deletes-anothers-files.md)
 - [A node that had returned was left empty](bugs/returned-node-is-left-empty.md)
 - [A node that lacked an inner mount shortened a listing](bugs/unmounted-subfolder-shortens-a-listing.md)
 - [A node that the others could not reach made an allocation fail](bugs/cut-off-node-fails-an-allocation.md)
@@ -393,12 +414,14 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A pthread that waited by spinning hung its job](bugs/spinning-pthread-keeps-its-turn.md)
 - [A pthread that waited for a spin lock hung its job](bugs/spin-lock-hangs.md)
 - [A pthread that worked until another set a flag never ended](bugs/timer-pthread-never-runs.md)
+- [A pthread was told that its own rank had ended](bugs/pthread-is-told-that-its-own-rank-has-ended.md)
 - [A queued job waited for quota that its own cache could have freed](bugs/queued-job-waits-where-its-cache-would-do.md)
 - [A queued job with URLs was refused while all nodes rebooted](bugs/rebooting-nodes-refuse-a-job-with-urls.md)
 - [A queued task was refused room for a message](bugs/queued-task-is-refused-after-a-new-leader.md)
 - [A rack that had just restarted got no copies](bugs/restarted-rack-gets-no-copies.md)
 - [A rank that could not be saved hung once it had printed 16 MB](bugs/unsaved-rank-that-prints-hangs.md)
 - [A rank that was seen waiting lost its weight](bugs/waiting-rank-loses-its-weight.md)
+- [A rank used a stale file unnoticed](bugs/stale-file-is-used-unnoticed.md)
 - [A rank waited for ever for one that had finalized](bugs/finalized-rank-is-waited-for.md)
 - [A read that hung gave no reason](bugs/hung-read-gives-no-reason.md)
 - [A receive held up the other OS threads of its rank](bugs/receive-holds-up-a-pthread.md)
@@ -408,6 +431,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A receiver's crash made its sender's allocation fail](bugs/crash-leaves-mail-in-the-quota.md)
 - [A recovery needed memory that had been given to other threads](bugs/freed-memory-is-needed-again.md)
 - [A refused abort counted as done](bugs/refused-abort-lets-a-cancelled-job-publish.md)
+- [A remote input's key was only a link](bugs/result-below-a-key-is-published-elsewhere.md)
 - [A removed job's credentials stay in the catalog's files](bugs/secrets-linger-in-the-catalog.md)
 - [A rename left a file's time of change](bugs/rename-leaves-the-change-time.md)
 - [A replaced head that came back threw its successor out of etcd](bugs/replaced-head-evicts-its-successor.md)
@@ -428,6 +452,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A restore can fill the nodes' disks](bugs/restore-fills-the-nodes-disks.md)
 - [A restore lost the files of an array's finished tasks](bugs/restore-loses-an-arrays-finished-tasks.md)
 - [A restore skipped just the volumes that it was needed for](bugs/restore-skips-the-lost-volumes.md)
+- [A restore that waited used up a full disk's journal, and then never ended](bugs/waiting-restore-uses-up-a-full-disks-journal.md)
 - [A restore, or an old catalog, destroyed both copies of large files](bugs/restore-loses-large-files.md)
 - [A restored receiver's allocation waited for ever for its own mail](bugs/allocation-waits-for-its-own-mail.md)
 - [A result lost the storage that was kept for it](bugs/mapping-a-result-gives-up-its-storage.md)
@@ -474,9 +499,11 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A sound job was taken for set back](bugs/sound-job-is-taken-for-set-back.md)
 - [A spawn whose argument could not be encoded kept a channel open](bugs/refused-value-keeps-a-channel-open.md)
 - [A spawned child ran something other than its function](bugs/child-runs-other-code.md)
+- [A static program was told of a signal stack that it had not](bugs/static-program-is-told-of-a-signal-stack.md)
 - [A static program's threads failed their job by passing `vm.max_map_count` together](bugs/static-threads-outgrow-their-worker.md)
 - [A steward kept up a node that could not reach the leader](bugs/cell-node-cut-from-the-leader-swallows-jobs.md)
 - [A stopped `run` left the copy of its standard input](bugs/stopped-run-leaves-its-copy.md)
+- [A stopping node counted on one that had just died](bugs/stop-just-after-a-death-saves-nothing.md)
 - [A store that stalled under a mapping held up a move](bugs/stalled-mapping-holds-up-a-move.md)
 - [A store that was down held up others](bugs/down-store-held-up-others.md)
 - [A store through a mapping left the file's time](bugs/mapped-store-leaves-the-files-time.md)
@@ -484,6 +511,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A storm of moves deadlocked a node](bugs/storm-of-moves-deadlocks.md)
 - [A stream of short jobs stopped a large cluster's API](bugs/short-jobs-stop-the-leader.md)
 - [A strided MPI type took more memory than its data](bugs/strided-type-outgrows-its-data.md)
+- [A submission from before an outage ran again](bugs/submission-from-before-an-outage-runs-again.md)
 - [A supervisor with old flags blocked a rebuild](bugs/supervisor-with-old-flags-blocks-a-rebuild.md)
 - [A tagged enum had a large message read hundreds of times](bugs/message-is-read-hundreds-of-times.md)
 - [A task that was run again left its old result beside the new](bugs/rerun-leaves-its-old-result.md)
@@ -506,6 +534,8 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A thread that wrote to many places passed the limit on storage](bugs/changed-chunks-pass-the-limit.md)
 - [A thread whose offer was never answered took no more checkpoints](bugs/offer-is-never-answered.md)
 - [A thread's CPU clock counted other tenants' time](bugs/cpu-clock-counts-other-tenants-time.md)
+- [A timer gave up a living thread's last lines](bugs/timer-gives-up-a-living-threads-lines.md)
+- [A touched marker was not published](bugs/touched-marker-is-not-published.md)
 - [A typed path named another input, and a walk found inputs twice](bugs/typed-path-names-another-input.md)
 - [A value moved to a namesake, or was excused by one](bugs/value-moves-to-a-namesake.md)
 - [A variable that was given twice had its earlier value](bugs/variable-given-twice.md)
@@ -518,6 +548,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A worker could hide all its memory from its node](bugs/worker-hides-its-memory.md)
 - [A worker that claimed to have a thread to run, and ran none, starved other tenants](bugs/idle-claim-starves-others.md)
 - [A worker that could not start was held against its job](bugs/worker-that-cannot-start.md)
+- [A worker that was killed for memory sent and saved zeros](bugs/reaped-worker-sends-zeros.md)
 - [A worker that was slow to answer held up other tenants' restores and moves](bugs/stalled-worker-holds-up-others.md)
 - [A worker was killed for the page tables of its mapped inputs](bugs/vast-inputs-kill-their-worker.md)
 - [Adding a node made a small tenant's spawns fail](bugs/added-node-refuses-spawns.md)
@@ -530,16 +561,25 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [After a power loss, one wrong clock cut sleeps short and stayed in the threads](bugs/wrong-clock-after-a-power-loss.md)
 - [After a preemption, two receiving pthreads held their sender back](bugs/two-receivers-hold-a-sender-back.md)
 - [After a restore, the scrub of volumes stopped for good](bugs/restore-stops-the-scrub.md)
+- [After an upgrade, a mapped file counted twice](bugs/upgrade-refuses-a-write-after-a-mapping.md)
+- [After an upgrade, a queued job saw empty folders](bugs/upgrade-shows-a-queued-job-empty-folders.md)
 - [After one crash, replays reserved their peaks all at once](bugs/replays-reserve-their-peaks.md)
 - [After two old disks a job succeeded with a wrong sum](bugs/two-old-disks-give-a-wrong-sum.md)
 - [An absent node failed a job whose ranks had all returned 0](bugs/absent-node-fails-a-finished-job.md)
 - [An absolute link in an input folder became a relative one](bugs/absolute-link-in-an-input-turns-relative.md)
 - [An allocation was refused while the move that made room for it was under way](bugs/slow-move-fails-an-allocation.md)
+- [An append brought back a rotated file](bugs/append-brings-back-a-rotated-file.md)
+- [An append to a remote input lost another job's line](bugs/append-to-a-remote-input-loses-anothers-line.md)
 - [An array of tasks that wait was starved](bugs/array-of-tasks-that-wait-is-starved.md)
+- [An array that spanned the upgrade gave its dot files two kinds of name](bugs/upgrade-renames-half-an-arrays-dot-files.md)
+- [An array that spanned the upgrade hid another task's result](bugs/upgrade-hides-another-tasks-result.md)
 - [An array whose tasks had all succeeded showed as cancelled](bugs/array-whose-tasks-all-succeeded-is-cancelled.md)
 - [An array's arguments filled the leader's memory](bugs/tasks-arguments-fill-the-leaders-memory.md)
 - [An array's tasks refused one another memory](bugs/refused-tasks-drain-the-whole-array.md)
+- [An empty member stretched an MPI datatype](bugs/empty-member-stretches-a-type.md)
 - [An empty message was received twice](bugs/empty-message-is-received-twice.md)
+- [An ended job's checkpoint kept another job's input off the disk](bugs/freed-slots-keep-other-jobs-waiting.md)
+- [An ended job's scratch file refused the next job's writes](bugs/ended-jobs-scratch-file-refuses-the-next.md)
 - [An ended job's unfinished lines were joined](bugs/unfinished-lines-are-joined.md)
 - [An endless array starved a job that waited for quota](bugs/endless-array-starves-a-job-that-waits-for-quota.md)
 - [An etcd member that could not run locked out a healthy one](bugs/learner-that-cannot-run-keeps-its-place.md)
@@ -556,12 +596,16 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [An input's name forged a line in a node's log](bugs/file-name-forges-a-line-in-a-nodes-log.md)
 - [An interrupted `run` left its job running](bugs/interrupts-leave-the-job-running.md)
 - [An MPI wait for ranks that had ended hung, unless it named one](bugs/mpi-waits-for-ended-ranks.md)
+- [An object's key emptied its folder's](bugs/url-inside-a-folders-url-empties-it.md)
 - [An old crash of a receiver that polls slowly made an allocation hang](bugs/old-crash-hangs-an-allocation.md)
+- [An old static program had no clock](bugs/old-static-program-has-no-clock.md)
+- [An older array's clashing names, after an upgrade (open)](bugs/old-arrays-names-after-an-upgrade.md)
 - [An older cluster ignored a job's options](bugs/older-cluster-drops-a-jobs-options.md)
 - [An outage was owed to one tenant](bugs/an-outage-is-owed-to-one-tenant.md)
 - [An rpath in a response file made a program that crashed before `main`](bugs/rpath-in-a-response-file-crashes-the-program.md)
 - [An upgrade renamed half of an array's dot files](bugs/upgrade-renames-half-an-arrays-files.md)
 - [An upload that was tried again was charged for each try, and that failed its tenant's other job](bugs/retried-upload-kills-a-job.md)
+- [Another job's dead pages pinned a job to a node that could not hold its input](bugs/dead-pages-pin-a-job-to-a-full-node.md)
 - [Another tenant's replay could keep a request for memory waiting for ever](bugs/replay-holds-up-other-tenants.md)
 - [Arrays lost results through mounts that looked unrelated](bugs/unlike-mounts-of-a-folder-race-for-a-name.md)
 - [Blank flags for a target hid a project's own, and `--config` hid Tidewater's](bugs/blank-flags-hide-the-projects.md)
@@ -574,6 +618,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Common linker options made a program crash before `main`](bugs/linker-options-break-the-program.md)
 - [`cp data/in .` was refused](bugs/copy-of-an-input-is-the-same-file.md)
 - [Ctrl-C on `run | tee log` lost the job's files](bugs/closed-pipe-loses-files.md)
+- [Dead pages filled the disks, and no checkpoint could be taken again](bugs/dead-pages-stop-checkpoints.md)
 - [Deep output folders stopped the leader](bugs/deep-output-folders-stop-the-leader.md)
 - [A deep working folder held up `run`](bugs/deep-working-folder-holds-up-run.md)
 - [Delivered files gave orders to git and to the shell](bugs/delivered-files-gave-orders.md)
@@ -598,6 +643,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [`fetch` of lost output hung if the files had been listed before](bugs/fetch-waits-for-lost-output.md)
 - [`fetch` succeeded with a file of zeros on a full network disk](bugs/fetch-overlooks-a-late-write-error.md)
 - [Fetches threw out one another's listings](bugs/fetches-evict-each-others-listings.md)
+- [Fetching a task undid later changes](bugs/fetch-of-a-task-undoes-later-changes.md)
 - [Files lost their modes, and dot files their names](bugs/modes-and-dot-files.md)
 - [Filled gaps overflowed a cache that had held all that a program used](bugs/filled-gaps-crowd-the-cache.md)
 - [Five calls gave other answers than on Linux, and said nothing](bugs/silently-other-answers.md)
@@ -635,6 +681,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Many small jobs kept another tenant out](bugs/small-jobs-keep-an-owner-out.md)
 - [Mirrors and withheld folders broke links](bugs/mirrors-and-withheld-folders-broke-links.md)
 - [`move` of a queued job claimed success](bugs/move-of-a-queued-job-claims-success.md)
+- [Moves that no leader could record kept stopping nodes from saving](bugs/doomed-leaders-moves-save-nothing.md)
 - [MPI programs that count on buffering hung beside a poll, or stood still for minutes](bugs/mpi-sends-that-need-buffering.md)
 - [`MPI_Ssend` to another executable hung](bugs/ssend-to-another-executable.md)
 - [`MPI_Waitsome` never completed a receive beside a send](bugs/waitsome-starves-receives.md)
@@ -642,6 +689,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [No room was made on a node for unborn threads](bugs/owner-that-reserves-waits-behind-a-borrower.md)
 - [No room was made on the only node that could hold a growing thread](bugs/no-room-is-made-on-a-larger-node.md)
 - [Nodes that died during moves failed a job, as if its worker had crashed](bugs/broken-moves-fail-a-job.md)
+- [Nodes that had not joined failed a running job](bugs/swapped-folders-fail-a-running-job.md)
 - [Nodes that were all stopped at once saved nothing](bugs/whole-fleet-stops-and-saves-nothing.md)
 - [Nodes that were stopped in turn, or with no leader, saved nothing](bugs/nodes-stopped-in-turn-save-nothing.md)
 - [Nodes with and without extended attributes missed each other's marks](bugs/mixed-nfs-versions-lose-results.md)
@@ -650,6 +698,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Of two queued jobs that lacked quota for their mail, one failed](bugs/queued-jobs-mail-deadlock-fails-one.md)
 - [On a full disk the reserve can be too small for an etcd member to join again](bugs/reserve-is-too-small-for-etcd.md)
 - [On a node without userfaultfd, a job computed from a damaged input and succeeded](bugs/input-rots-without-userfaultfd.md)
+- [On machines that differ, glibc's loader overran small stacks](bugs/unlike-machines-overrun-small-stacks.md)
 - [On NFS, a renamed folder was still used under its old name](bugs/renamed-folder-keeps-its-old-name.md)
 - [Once etcd had reached its quota, the cluster was down for good](bugs/etcd-quota.md)
 - [One awkward name kept all later files from being fetched](bugs/one-name-blocks-fetch.md)
@@ -660,6 +709,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [One file that the leader's disk could not read hung `logs` and jobs](bugs/leader-has-a-bad-sector.md)
 - [One flipped bit in one etcd member lost confirmed writes, or the whole catalog](bugs/rot-in-one-etcd-member.md)
 - [One full disk hung a reader](bugs/one-full-disk-hangs-a-reader.md)
+- [One input object hid others](bugs/object-hides-the-folder-of-its-name.md)
 - [One job waited for another's quota, and that one for its room](bugs/quota-wait-and-room-wait-deadlock.md)
 - [One job's cache of a file had another refused memory](bugs/cache-takes-another-jobs-memory.md)
 - [One job's output filled the disk, and the whole cluster froze](bugs/output-fills-the-catalogs-disk.md)
@@ -699,6 +749,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Replays that had each taken half of a node never ended](bugs/replays-give-way-for-ever.md)
 - [Replicates drew the same random numbers](bugs/replicates-share-a-seed.md)
 - [Replicates that seeded from an address drew the same numbers](bugs/replicates-share-their-addresses.md)
+- [Restored logs passed for memory that a worker took unasked](bugs/restored-logs-pass-for-memory-taken-unasked.md)
 - [Results that had been accepted still passed a small limit](bugs/accepted-results-pass-a-small-limit.md)
 - [Results that had no mark were replaced](bugs/unmarked-results-are-replaced.md)
 - [Right MPI programs hung or ran out of memory, because every send was eager](bugs/mpi-sends-are-all-eager.md)
@@ -736,8 +787,10 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Some checks were skipped, or could not fail](bugs/checks-that-could-not-fail.md)
 - [Some MPI calls gave numbers that the standard rules out](bugs/mpi-wrong-counts.md)
 - [Spare reservations refused a wide job](bugs/spare-reserves-refuse-a-wide-job.md)
+- [Sparse files stopped a restore](bugs/sparse-files-stop-a-restore.md)
 - [Starting a job again for an inherited pipe bred four bugs](bugs/second-start-for-a-pipe.md)
 - [Stepped ranges that interleave were refused](bugs/stepped-ranges-are-refused-as-overlapping.md)
+- [Stopping nodes left in the middle of a checkpoint](bugs/stopping-nodes-abandon-a-checkpoint.md)
 - [Stopping nodes made second copies while other files had no first](bugs/stopping-nodes-make-second-copies-first.md)
 - [Stores to a shared mapping of a file were lost](bugs/shared-mapping-made-writable.md)
 - [Tasks on disk filled idle CPUs](bugs/tasks-on-disk-fill-idle-cpus.md)
@@ -769,12 +822,14 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [The owner kept falling short all through the spike](bugs/owner-keeps-falling-short.md)
 - [The peak of memory differed in a replay](bugs/peak-memory-differs-in-a-replay.md)
 - [The queue kept room for the wrong jobs](bugs/later-array-starves-a-running-job.md)
+- [The removal of a late-listed file was dropped in silence](bugs/removal-of-a-late-listed-file-is-dropped.md)
 - [The Rust SDK changed a value that had a skipped field](bugs/skipped-field-changes-a-value.md)
 - [The Rust SDK delivered another value than was sent](bugs/value-arrives-as-another.md)
 - [The SDK never freed a channel, or what was left in it](bugs/channels-are-never-freed.md)
 - [The standard streams were always readable and writable](bugs/asyncio-takes-stdout-for-closed.md)
 - [The starts of many files stayed in memory](bugs/many-files-stay-in-memory.md)
 - [The steps to restore a backup never ended](bugs/restore-waits-for-the-nodes.md)
+- [The vDSO changed vector registers](bugs/go-counts-from-minus-one.md)
 - [Thousands of orders at once cost healthy nodes their leases](bugs/thousands-of-orders-at-once.md)
 - [Threads on full nodes never changed places](bugs/full-nodes-never-swap-threads.md)
 - [Threads that each sent a lot before they received waited for ever](bugs/senders-wait-for-one-another.md)
@@ -783,6 +838,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Threads' records can take far more of a disk than their tenant's quota](bugs/records-fill-the-disk.md)
 - [Throttling under status 400 failed a job](bugs/throttling-with-status-400-fails-a-job.md)
 - [`tidewater build` dropped a project's flags, and so built another program](bugs/build-drops-the-projects-flags.md)
+- [Time that a busy host takes is not made up (open)](bugs/taken-time-is-not-made-up.md)
 - [Two arrays that reached one folder by two mounts lost results](bugs/two-mounts-of-a-folder-race-for-a-name.md)
 - [Two arrays that reached one folder by two paths lost results](bugs/two-paths-to-a-folder-race-for-a-name.md)
 - [Two campaigns with one seed deleted each other's history](bugs/campaigns-share-a-folder.md)
@@ -805,6 +861,9 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [What was piped into a job was one more file in its folder](bugs/piped-input-is-a-file.md)
 - [While one thread waits for a node, ended jobs use up their tenant's quota](bugs/ended-jobs-use-up-a-quota.md)
 - [Wild pointers and huge frames did not fault](bugs/wild-pointers-do-not-fault.md)
+- [With `--cpus`, a crash failed a job that fitted its storage limit](bugs/crash-counts-void-output-against-the-quota.md)
+- [With `--cpus`, a program that had crashed ran on, and could succeed](bugs/fault-is-overtaken-by-a-later-exit.md)
+- [With `--cpus`, one write was made twice](bugs/redirected-write-is-made-twice.md)
 - [With huge pages, `realloc` after a warm move zeroed the buffer](bugs/huge-pages-zero-a-buffer.md)
 - [Without userfaultfd, a mapped input that was read backwards in strides was never cached](bugs/columns-crawl.md)
 - [Without userfaultfd, a small tenant's programs took whole nodes](bugs/programs-pass-the-quota.md)
