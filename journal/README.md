@@ -167,6 +167,7 @@ The history between 0.3.0 (`16955706`) and 0.4.0 was squashed. So an entry's has
 | [Past results](past-results.md) | Every run of the spike, the shares and the peers up to `7a560f1`, and what the fixes for correctness cost. |
 | [Past runs at scale](past-scale-runs.md) | Every run of 10 to 1,000 nodes, the soak and the model up to `7a560f1`. |
 | [Tests that fail now and then](flaky-tests.md) | What running the suite over and over, on overloaded machines, found. |
+| [Chance failures of new cases](chance-failures-of-new-cases.md) | What stalls, slow syncs and a busy host did to the newest cases. |
 
 ## Bugs
 
