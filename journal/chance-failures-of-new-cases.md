@@ -18,7 +18,7 @@ The first two cases below were found by reading and a pause at one chosen line, 
 | case | cause | change | does it still find its bug? |
 |---|---|---|---|
 | `core/first-round-commits-dismissed-holders` | Rank 1 kept silent for 3, 10 or 30 s, each longer try being for a slower set-up. But a sleep of 10 s is noted in the log as it begins, which began the round. So only the first try could work, and a pause of 3 s gave `missed`. | It waits for a message that never comes, which is not noted. It passes with pauses of 3 and 12 s. | Yes, on 0.3.0, with and without the pause. |
-| `security/output-passes-storage` | Forty jobs waited for one that slept 4 s and had to be suspended in that time. Otherwise the first filled the storage, and a later one was refused. A pause of 8 s showed it, and so did one run in five with no pause. | They queue behind a job that never ends, until the limit on threads is raised. It passes with a pause of 10 s. | Yes, 3 runs in 3, on a build that counts neither grants nor unconfirmed output: 2.6 to 2.7 MiB, where the old form gave 2.3 and 2.4. |
+| `security/output-passes-storage` | Forty jobs waited for one that slept 4 s and had to be suspended in that time. Otherwise the first filled the storage, and a later one was refused. A pause of 8 s showed it, and so did one run on crowded cores with no pause. | They queue behind a job that never ends, until the limit on threads is raised. It passes with a pause of 10 s. | Yes, 3 runs in 3, on a build that counts neither grants nor unconfirmed output: 2.6 to 2.7 MiB, where the old form gave 2.3 and 2.4. |
 | `mail/restored-logs-pass-for-memory-taken-unasked` | It makes 72 million calls and replays them, and had 300 and 240 s for those. On crowded cores the replay ran out of time. In a second such run its worker was seen to compute, and it just passed. | After those times it waits on while the node computes, until that has had the CPU which they stood for. The verdict is the same. | Yes, on 0.3.0. |
 
 **Wrong guesses.**
