@@ -184,6 +184,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [`A` and `a` replaced each other in a folder that ignores case](bugs/names-that-differ-in-case-replace-each-other.md)
 - [A backup by hard links fails a job](bugs/backup-by-links-fails-a-job.md)
 - [A bare mount point on FUSE was taken for the FUSE mount](bugs/inner-fuse-mount-is-taken-for-the-outer.md)
+- [A batch script's `TMPDIR` held its user's files](bugs/slurm-scripts-tmpdir-is-not-its-own.md)
 - [A blackout just after rot in one etcd member lost confirmed writes](bugs/blackout-just-after-rot.md)
 - [A blank, foreign or old catalog erased checkpoints and output](bugs/blank-or-old-catalog.md)
 - [A borrower grew back by copying every thread in full](bugs/spike-regrows-cold.md)

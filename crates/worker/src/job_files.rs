@@ -13,7 +13,7 @@ use crate::mapped_files::{Mapped, Sources, late_contents, late_pages};
 use crate::program::Image;
 use crate::remote_inputs::{self, RemoteFiles};
 use crate::space::Window;
-use crate::view_files::{ViewFiles, graft, is_viewed, only_second_names};
+use crate::view_files::{ViewFiles, add_own_scratch, graft, is_viewed, only_second_names};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -268,6 +268,7 @@ impl Inputs {
                 None => places.remove(&path),
             };
         }
+        let own_scratch = add_own_scratch(&mut view);
         let firsts = BTreeMap::from_iter(others.into_iter().map(|(name, nth)| {
             let path = name.strip_prefix(OUTSIDE).map(String::from);
             (path.unwrap_or_else(|| child(&view.working_folder, &name)), nth)
@@ -287,7 +288,7 @@ impl Inputs {
             }
         }
         let mut files = ViewFiles::new(view, earlier, places.into_iter());
-        files.unlisted = unlisted;
+        files.unlisted = unlisted.into_iter().chain(own_scratch).collect();
         files
     }
 

@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 use std::collections::{BTreeSet, HashMap};
 use tidewater_model::image::Attributes;
 use tidewater_model::workspace::{
-    Access, Entry, Folder, Lookup, Version, View, child, is_within, split,
+    Access, Entry, Folder, Lookup, OWN_SCRATCH, Version, View, child, is_within, split,
 };
 
 /// It sets the numbers of the view's files apart from places among the inputs.
@@ -20,7 +20,7 @@ pub struct ViewFiles {
     /// What is at the paths that have been asked for one by one.
     names: RwLock<HashMap<String, Option<&'static Entry>>>,
     pub earlier: EarlierFiles,
-    /// See [`only_second_names`].
+    /// Listings leave them out until the thread has made something in them. See [`only_second_names`].
     pub unlisted: BTreeSet<String>,
     /// The files that threads have met, by number.
     files: RwLock<HashMap<usize, (&'static str, &'static Version)>>,
@@ -162,6 +162,18 @@ pub fn only_second_names(view: &View) -> BTreeSet<String> {
         way.take_while(|it| view.lookup(it) == Lookup::Absent).last()
     });
     outermost.map(String::from).collect()
+}
+
+/// Returns its path, if the view can have it.
+pub fn add_own_scratch(view: &mut View) -> Option<String> {
+    let Lookup::Found(&Entry::Folder(above)) = view.lookup(split(OWN_SCRATCH)?.0) else {
+        return None;
+    };
+    (!is_within(&view.working_folder, OWN_SCRATCH)).then(|| {
+        view.remove(OWN_SCRATCH);
+        view.insert(OWN_SCRATCH, Entry::Folder(Attributes { mode: 0o755, ..above }));
+        OWN_SCRATCH.into()
+    })
 }
 
 /// Puts an input that is not its user's file into the view. If `path` ends in `/`, it stands for a folder.

@@ -33,7 +33,8 @@ def start(command: str, **options: Any) -> "subprocess.Popen[Any]":
     flags += [f"--apply-in={folder}" for folder in folders if not folder.is_relative_to(Path.cwd())]
     flags += [f"--apply-in={path}" for path in written if "/." in f"/{path}"]
     flags += [f"--env={name}" for name in os.environ if not name.startswith("TIDEWATER_")]
-    flags += [f"--env={name}=/tmp" for name in ("TMPDIR", "TMP", "TEMP", "TEMPDIR")]
+    scratch = "/tmp" if Path("/tmp").is_symlink() else "/tmp/tidewater-tmpdir"
+    flags += [f"--env={name}={scratch}" for name in ("TMPDIR", "TMP", "TEMP", "TEMPDIR")]
     extra = shlex.split(rule["resources"].get("tidewater_extra", ""))
     flags += ["--queue", "--stdin=/dev/null", f"--name={rule['rule']}", *extra]
     if rule["threads"] > 1 and not any(flag.startswith(("--cpus", "-c", "--threads", "-n")) for flag in extra):

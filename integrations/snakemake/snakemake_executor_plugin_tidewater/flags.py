@@ -8,6 +8,8 @@ from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
 
 SCRATCH_VARIABLES = ("TMPDIR", "TMP", "TEMP", "TEMPDIR")
+# A job sees this machine's names in /tmp, but this folder begins empty.
+OWN_SCRATCH = "/tmp" if Path("/tmp").is_symlink() else "/tmp/tidewater-tmpdir"
 
 
 def for_files(working: Path, read: Iterable[str], written: Collection[str]) -> list[str]:
@@ -52,4 +54,4 @@ def for_threads(threads: int, others: Collection[str]) -> list[str]:
 def for_variables(names: Iterable[str]) -> list[str]:
     """Only names are given, so no value shows in a list of processes. The client's own settings stay behind."""
     passed = [f"--env={name}" for name in names if not name.startswith("TIDEWATER_")]
-    return passed + [f"--env={name}=/tmp" for name in SCRATCH_VARIABLES]
+    return passed + [f"--env={name}={OWN_SCRATCH}" for name in SCRATCH_VARIABLES]

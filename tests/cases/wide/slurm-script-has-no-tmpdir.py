@@ -18,4 +18,4 @@ echo "done in $PWD"
 with Cluster(nodes=2, cpus=1) as cluster:
     status, out, err = cluster.call("run", "./job.sh", cwd=work)
 result = (work / "sorted").read_text()
-verdict(result == "a\nb\n" and out == "done in /tmp\n", f"run gave {status}, {out!r} and {err!r}, and the result is {result!r}")
+verdict(result == "a\nb\n" and out == "done in /tmp/tidewater-tmpdir\n", f"run gave {status}, {out!r} and {err!r}, and the result is {result!r}")

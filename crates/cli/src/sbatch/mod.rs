@@ -14,7 +14,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::{collections::BTreeMap, env, fmt::Display, fs::File, io::Read};
 use tidewater_client::Launch;
-use tidewater_model::{Array, image};
+use tidewater_model::{Array, image, workspace::OWN_SCRATCH};
 use tidewater_worker::program::SLURM_JOB_VARIABLE;
 
 /// Slurm takes no longer script.
@@ -246,7 +246,7 @@ impl Script<'_> {
         self.set("SLURM_JOB_NAME", label.as_deref().unwrap_or(&file_name));
         self.set("SLURM_SUBMIT_DIR", here.display());
         self.set(SLURM_JOB_VARIABLE, "");
-        self.set("TMPDIR", "/tmp");
+        self.set("TMPDIR", if Path::new("/tmp").is_symlink() { "/tmp" } else { OWN_SCRATCH });
         let exported = self.directives.get("export").map(|it| it.text.clone()).unwrap_or_default();
         if exported.is_empty() || exported.split(',').any(|it| it.eq_ignore_ascii_case("ALL")) {
             self.pass_named_variables();

@@ -19,6 +19,8 @@ pub const SOFTWARE_VIEW: &str = "/software";
 pub const JOB_LINK: &str = "/job";
 /// What a job leaves in them is dropped, unless its user has something of that name there.
 pub const SCRATCH_FOLDERS: [&str; 2] = ["/tmp", "/dev/shm"];
+/// A scratch folder that begins empty in every thread, so a script may clear it. There is none if `/tmp` is a link.
+pub const OWN_SCRATCH: &str = "/tmp/tidewater-tmpdir";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {

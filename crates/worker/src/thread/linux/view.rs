@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use tidewater_model::api::STATUS_TIDEWATER_FAILED;
 use tidewater_model::late::Want;
 use tidewater_model::workspace::{
-    Access, Entry, Lookup, SCRATCH_FOLDERS, Version, child, is_within, split,
+    Access, Entry, Lookup, OWN_SCRATCH, SCRATCH_FOLDERS, Version, child, is_within, split,
 };
 use tidewater_model::{Exit, stored};
 
@@ -95,6 +95,9 @@ impl Tree {
 /// Whether what a thread leaves at `path` is plainly not meant for its user. It is not, beside one of the user's files.
 pub fn is_scratch(path: &str, inputs: &Inputs) -> bool {
     let Some(view) = inputs.view.as_ref().map(|it| it.view) else { return false };
+    if is_within(path, OWN_SCRATCH) && !is_within(&view.working_folder, OWN_SCRATCH) {
+        return true;
+    }
     SCRATCH_FOLDERS.iter().any(|top| {
         let Some(rest) = path.strip_prefix(top).and_then(|it| it.strip_prefix('/')) else {
             return path == *top;
