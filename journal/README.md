@@ -498,6 +498,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A thread whose offer was never answered took no more checkpoints](bugs/offer-is-never-answered.md)
 - [A thread's CPU clock counted other tenants' time](bugs/cpu-clock-counts-other-tenants-time.md)
 - [A typed path named another input, and a walk found inputs twice](bugs/typed-path-names-another-input.md)
+- [A URL hid a named input](bugs/url-hides-a-named-input.md)
 - [A value moved to a namesake, or was excused by one](bugs/value-moves-to-a-namesake.md)
 - [A variable that was given twice had its earlier value](bugs/variable-given-twice.md)
 - [A vast mapping of zeros killed the worker at a warm move](bugs/large-reservation-kills-the-worker.md)

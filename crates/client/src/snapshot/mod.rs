@@ -91,6 +91,13 @@ impl Snapshot {
         if here.is_some() || ahead.manifest.is_some() {
             let folder = here.as_deref().map_or(Ok(JOB_LINK), text)?;
             remote.iter_mut().for_each(|it| it.find(folder, here.as_deref(), &mut ahead.listed));
+            let local =
+                launch.inputs.iter().filter(|it| !launch.is_stdin(it)).chain(&launch.images);
+            let local = local.filter(|_| here.is_some() && !remote.is_empty());
+            let ways =
+                local.flat_map(|it| names_on_the_way(it).into_iter().map(move |way| (way, it)));
+            let ways = BTreeMap::from_iter(ways);
+            remote.iter_mut().try_for_each(|it| it.give_way(folder, &ways))?;
             ahead.listed.extend(here.iter().flat_map(|it| it.ancestors()).map(PathBuf::from));
             let taken = view.insert(take_view(launch, &ahead, &lister, folder));
             remote.iter().for_each(|it| it.make_room(taken, &ahead.inputs));

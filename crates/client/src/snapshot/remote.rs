@@ -1,12 +1,14 @@
 //! Where a job finds the inputs that lie in its user's stores.
 //!
 //! Each is in the working folder under its base name, and again at its key. If several have one base name, they are only at their keys.
+//! So is one whose base name is on the way to an input of this machine's.
 //! Neither name is a link, so what a job writes there keeps the name that it chose. A key follows its user's links, as any path does.
 
 use super::mounts;
 use crate::Error;
 use crate::prefetch::Files;
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use tidewater_model::image::{Attributes, OUTSIDE};
 use tidewater_model::objects::Url;
@@ -20,6 +22,8 @@ pub struct Names {
     url: Url,
     name: String,
     second: Option<String>,
+    /// The path of a shared folder's input, with no link before its last part.
+    own_path: Option<String>,
 }
 
 pub fn name_all(urls: &[Url]) -> Vec<Names> {
@@ -36,8 +40,8 @@ pub fn name_all(urls: &[Url]) -> Vec<Names> {
             other.0 != url && base(&other.1) == name || other.1.starts_with(&format!("{name}/"))
         };
         match name == own || name.is_empty() || urls.iter().any(has_claim) {
-            true => Names { url: url.clone(), name: own, second: None },
-            false => Names { url: url.clone(), name, second: Some(own) },
+            true => Names { url: url.clone(), name: own, second: None, own_path: None },
+            false => Names { url: url.clone(), name, second: Some(own), own_path: None },
         }
     }))
 }
@@ -47,12 +51,16 @@ pub fn check(all: &[Names]) -> Result<(), Error> {
     let mut owners = BTreeMap::new();
     for (name, one) in all.iter().flat_map(|it| it.both().map(move |name| (name, &it.url))) {
         if let Some(other) = owners.insert(name, one).filter(|it| *it != one) {
-            return Err(Error::Invalid(format!(
-                "the inputs {other} and {one} would both be `{name}` to the job; rename one"
-            )));
+            return Err(clash(other, one, name));
         }
     }
     Ok(())
+}
+
+fn clash(one: impl Display, other: &Url, name: &str) -> Error {
+    Error::Invalid(format!(
+        "the inputs {one} and {other} would both be `{name}` to the job; rename one"
+    ))
 }
 
 /// The path with no link before its last part. The folders on the way are added to `listed`, so that none is made anew.
@@ -97,10 +105,34 @@ impl Names {
             }
         }
         let first = path_of(&self.name, folder);
+        let own = self.second.as_ref().unwrap_or(&self.name);
+        self.own_path = self.url.bucket().is_none().then(|| path_of(own, folder));
         self.second.take_if(|it| {
             let second = path_of(it, folder);
             is_within(&first, &second) || is_within(&second, &first)
         });
+    }
+
+    /// Gives up a base name that would hide a local input, and fails if a key would. `ways` has the paths that lead to each of those.
+    pub fn give_way(
+        &mut self,
+        folder: &str,
+        ways: &BTreeMap<String, &PathBuf>,
+    ) -> Result<(), Error> {
+        let own_path = self.own_path.clone();
+        let hidden = |name: &str| {
+            let path = Some(path_of(name, folder)).filter(|it| Some(it) != own_path.as_ref())?;
+            ways.get(&path)
+        };
+        if let Some(key) = self.second.take_if(|_| hidden(&self.name).is_some()) {
+            self.name = key;
+        }
+        // The second name of a folder keeps the inputs below it.
+        let second = self.second.iter().filter(|_| !self.url.is_folder());
+        match second.chain([&self.name]).find_map(|name| Some((name, hidden(name)?))) {
+            Some((name, local)) => Err(clash(local.display(), &self.url, name)),
+            None => Ok(()),
+        }
     }
 
     /// Takes whatever the user has at those names out of the view, but for the files `sent` from inside the second.
