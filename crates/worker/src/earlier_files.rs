@@ -56,7 +56,7 @@ impl EarlierFiles {
                 let was_folder = matches!(old, Some(Entry::Folder(_)));
                 let new = match self.has_diverged(&path) {
                     true => Some(Entry::Unusable),
-                    false => entry_after(left, old),
+                    false => entry_after(left, self.first_mode(&path), old),
                 };
                 let is_folder = matches!(new, Some(Entry::Folder(_)));
                 entries.extend(new.map(|it| (name.clone(), it)));
@@ -76,6 +76,14 @@ impl EarlierFiles {
                 }
             }
         }
+    }
+
+    /// Of the folder that the first of them found at `path`.
+    fn first_mode(&self, path: &str) -> Option<u32> {
+        let Some(Base::Folder(then)) = self.earlier.expected.get(path)?.0.first()? else {
+            return None;
+        };
+        Some(then.mode)
     }
 
     fn find_diverged(&self, top: &str, folders: &BTreeMap<String, Folder>) {
@@ -188,11 +196,18 @@ impl EarlierFiles {
     }
 }
 
-fn entry_after(left: &Left, old: Option<Entry>) -> Option<Entry> {
+fn entry_after(left: &Left, first_mode: Option<u32>, old: Option<Entry>) -> Option<Entry> {
     let made = Attributes { mode: 0o755, modified_s: 0, modified_ns: 0 };
     match left {
         Left::Nothing => None,
         Left::Parent => old.or(Some(Entry::Folder(made))),
+        // They have left its mode alone, which its user may not have.
+        Left::Other(Entry::Folder(new))
+            if let Some(Entry::Folder(Attributes { mode, .. })) = old
+                && first_mode == Some(new.mode) =>
+        {
+            Some(Entry::Folder(Attributes { mode, ..*new }))
+        }
         Left::Other(entry) => Some(entry.clone()),
         Left::File(version, _) => Some(Entry::File(*version)),
     }

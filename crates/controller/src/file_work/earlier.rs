@@ -29,6 +29,8 @@ struct Offer {
     /// It changed no more than a mode or a time.
     is_slight: bool,
     new_mode: Option<u16>,
+    /// Of the file or folder that it began from.
+    was: Option<Attributes>,
     /// Where its own bytes begin, if it appended.
     at: u64,
 }
@@ -89,7 +91,7 @@ impl Merged {
             };
             for offer in offers {
                 left = Some(match left {
-                    Some(first) => join(first, offer),
+                    Some(first) => join(&path, first, offer),
                     None => offer.left,
                 });
             }
@@ -167,7 +169,13 @@ impl Merged {
                 Left::File(version, bytes)
             }
         };
-        Offer { left, is_slight, new_mode: change.new_mode(), at }
+        let was = match change.was {
+            Some(Base::File(Version { attributes, .. }) | Base::Folder(attributes)) => {
+                Some(attributes)
+            }
+            _ => None,
+        };
+        Offer { left, is_slight, new_mode: change.new_mode(), was, at }
     }
 }
 
@@ -219,8 +227,13 @@ fn state_of(left: &Left) -> Option<Base> {
     }
 }
 
+/// The first one's mode, unless only the second has changed that.
+fn joined_mode(first: Attributes, second: Attributes, was: Option<Attributes>) -> u32 {
+    if was.is_some_and(|it| it.mode & 0o1777 == first.mode) { second.mode } else { first.mode }
+}
+
 /// Neither saw the other.
-fn join(first: Left, Offer { left: second, at, is_slight, .. }: Offer) -> Left {
+fn join(path: &str, first: Left, Offer { left: second, at, is_slight, was, .. }: Offer) -> Left {
     match (first, second) {
         (first, second) if first == second => first,
         (Left::File(one, bytes), Left::File(other, same))
@@ -228,9 +241,27 @@ fn join(first: Left, Offer { left: second, at, is_slight, .. }: Offer) -> Left {
         {
             Left::File(one, bytes)
         }
+        (Left::File(mut one, bytes), Left::File(other, _)) if is_slight => {
+            one.attributes.mode = joined_mode(one.attributes, other.attributes, was);
+            Left::File(one, bytes)
+        }
         (first @ Left::File(..), _) if is_slight => first,
+        // The first has changed no more than a mode or a time.
+        (
+            Left::File(one, Bytes::Users(from)),
+            Left::File(mut other, bytes @ Bytes::Appended(_)),
+        ) if from == path => {
+            other.attributes.mode = joined_mode(one.attributes, other.attributes, was);
+            Left::File(other, bytes)
+        }
         (Left::Nothing, other) | (other, Left::Nothing) => other,
-        (first @ Left::Other(Entry::Folder(_)), Left::Other(Entry::Folder(_))) => first,
+        (Left::Other(Entry::Folder(one)), Left::Other(Entry::Folder(other))) => {
+            let rank = |it: &Attributes| {
+                (was.is_none_or(|was| was.time_ns() != it.time_ns()), it.time_ns())
+            };
+            let dated = std::cmp::max_by_key(one, other, rank);
+            Left::Other(Entry::Folder(Attributes { mode: joined_mode(one, other, was), ..dated }))
+        }
         (Left::Other(Entry::Link(one, attributes)), Left::Other(Entry::Link(other, _)))
             if one == other =>
         {
@@ -241,6 +272,7 @@ fn join(first: Left, Offer { left: second, at, is_slight, .. }: Offer) -> Left {
             Left::File(added, Bytes::Appended(more)),
         ) if more.len() == 1 => {
             version.bytes = version.bytes.saturating_add(added.bytes - at);
+            version.attributes.mode = joined_mode(version.attributes, added.attributes, was);
             if added.attributes.time_ns() > version.attributes.time_ns() {
                 version.attributes =
                     Attributes { mode: version.attributes.mode, ..added.attributes };
