@@ -319,6 +319,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A link's memory was freed under a worker that was stopped](bugs/link-is-freed-under-a-worker.md)
 - [A listing returned files that were made during it](bugs/listing-returns-files-made-during-it.md)
 - [A living process had no folder in `/proc`, and the user had no name](bugs/living-process-has-no-proc-folder.md)
+- [A locked append was taken for a rewrite](bugs/locked-append-is-taken-for-a-rewrite.md)
 - [A lone controller's disk is the only copy](bugs/lone-controllers-disk-is-the-only-copy.md)
 - [A lone thread stayed on too small a node](bugs/lone-thread-stays-on-a-small-node.md)
 - [A long log killed its worker](bugs/long-log-kills-the-worker.md)
