@@ -559,6 +559,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Arrays lost results through mounts that looked unrelated](bugs/unlike-mounts-of-a-folder-race-for-a-name.md)
 - [Blank flags for a target hid a project's own, and `--config` hid Tidewater's](bugs/blank-flags-hide-the-projects.md)
 - [Cancelled arrays failed a running job's write](bugs/cancelled-arrays-fail-a-running-jobs-write.md)
+- [Changes to a shared input in the working folder were dropped](bugs/removal-of-a-shared-input-is-dropped.md)
 - [`checkpoint()` never returned if a coupled rank exited at once](bugs/rank-exits-at-birth.md)
 - [Checkpoints stretched a time limit](bugs/checkpoints-stretch-a-time-limit.md)
 - [Children that had exited kept their places](bugs/exited-children-keep-their-places.md)
