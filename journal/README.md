@@ -514,6 +514,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A worker that could not start was held against its job](bugs/worker-that-cannot-start.md)
 - [A worker that was slow to answer held up other tenants' restores and moves](bugs/stalled-worker-holds-up-others.md)
 - [A worker was killed for the page tables of its mapped inputs](bugs/vast-inputs-kill-their-worker.md)
+- [A workflow with a `workdir` lacked its config](bugs/workflow-with-a-workdir-lacks-its-config.md)
 - [Adding a node made a small tenant's spawns fail](bugs/added-node-refuses-spawns.md)
 - [After a change of leader, a node whose clock was in doubt held up every job's success](bugs/doubted-clock-holds-up-success.md)
 - [After a change of leader, one lost thread held back all of its tenant's quota](bugs/new-leader-holds-back-a-quota.md)

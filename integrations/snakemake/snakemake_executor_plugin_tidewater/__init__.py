@@ -108,6 +108,13 @@ class Executor(RemoteExecutor):  # type: ignore[misc]
     def _sources(self, step: Any) -> Iterator[object]:
         yield self.workflow.sourcecache.runtime_cache_path
         yield self.workflow.main_snakefile
-        yield from self.workflow.configfiles
+        for path in self.workflow.configfiles:
+            # It was read either before a `workdir` or after it.
+            yield from (path, Path(self.workflow.workdir_init, path))
         if not Path.cwd().is_relative_to(Path(self.workflow.basedir).resolve()):
             yield self.workflow.basedir
+            return
+        # That folder holds all results and perhaps all data, so only the workflow's own parts are named.
+        yield from (it.get_path_or_uri(secret_free=True) for it in self.workflow.included)
+        if script := step.rule.script or step.rule.notebook:
+            yield Path(str(step.rule.basedir), str(script))
