@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 use std::collections::{BTreeSet, HashMap};
 use tidewater_model::image::Attributes;
 use tidewater_model::workspace::{
-    Access, Entry, Folder, Lookup, OWN_SCRATCH, Version, View, child, is_within, split,
+    Access, Entry, Folder, JOB_LINK, Lookup, OWN_SCRATCH, Version, View, child, is_within, split,
 };
 
 /// It sets the numbers of the view's files apart from places among the inputs.
@@ -82,6 +82,12 @@ impl ViewFiles {
         let listing = self.listing(folder)?;
         let asked = || *self.names.read().get(path)?;
         listing.entries.get(name).or_else(|| (listing.access == Access::Enter).then(asked)?)
+    }
+
+    /// Whether it is the [`JOB_LINK`], and no link of the user's. Every call follows that, so that `cp -r` and `find` meet a folder.
+    pub fn is_job_link(&self, path: &str) -> bool {
+        path == JOB_LINK
+            && matches!(self.entry(path), Some(Entry::Link(_, it)) if it.time_ns() == 0)
     }
 
     /// Of a folder or a link.
