@@ -605,6 +605,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [`forget` took the last copy of an exited thread's mail](bugs/forget-takes-the-last-mail.md)
 - [`forget` took the last sound copy of a checkpoint when the other was corrupt](bugs/forget-takes-the-last-sound-copy.md)
 - [`forget` trusts a disk that was rolled back to just after its last heartbeat](bugs/forget-trusts-a-disk-from-the-last-heartbeat.md)
+- [`git stash` in a subfolder was applied by half](bugs/git-stash-in-a-subfolder-is-applied-by-half.md)
 - [`health --wait --rack` gave up while all nodes restarted](bugs/health-wait-gives-up-in-a-mass-restart.md)
 - [`health` counted volumes that had been deleted](bugs/health-overlooks-deleted-volumes.md)
 - [`health` said that a machine might be lost while a holder's disk was dead](bugs/health-overlooks-a-dead-disk.md)

@@ -144,7 +144,7 @@ impl Notice {
                  `tidewater fetch {job} --partial` applies its changes as they are",
                 show(folder)
             ),
-            Self::ChangedRepository => "what the job wrote in .git is not applied, since the repository has changed meanwhile, git \
+            Self::ChangedRepository => "what the job wrote in .git is not applied, since the repository has changed meanwhile or lies outside the working folder, git \
                 would obey some of it, or several ranks or tasks wrote there; so none of your files was replaced or removed either".into(),
             Self::Unfinished(path) => format!(
                 "{} was left as it is, since the job could not finish, or not all of its changes can be applied",

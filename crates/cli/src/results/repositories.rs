@@ -92,13 +92,22 @@ pub fn judge(
 ) -> Result<Verdicts> {
     let (mut by_top, mut verdicts) = (BTreeMap::<_, Vec<_>>::new(), Verdicts::default());
     for item in items.iter().filter(|it| !it.is_only_dated()) {
-        if let Some((top, name)) = split(&item.path).filter(|it| roots.is_original(it.0)) {
+        if let Some((top, name)) = split(&item.path) {
             by_top.entry(top).or_default().push((name, item));
         }
     }
     for (top, all) in by_top {
         let changed = || all.iter().map(|it| it.1).filter(|it| is_history(&it.path));
-        let mut is_harmless = BTreeSet::from_iter(changed().map(Item::author)).len() <= 1;
+        // One that is only saved aside matters if files of its own would be changed, as in a working folder below it.
+        let is_in_its_tree = |it: &Item| {
+            top.parent().is_some_and(|tree| it.path.starts_with(tree))
+                && roots.is_original(&it.path)
+        };
+        if !roots.is_original(top) && !items.iter().any(is_in_its_tree) {
+            continue;
+        }
+        let mut is_harmless =
+            roots.is_original(top) && BTreeSet::from_iter(changed().map(Item::author)).len() <= 1;
         for &(name, item) in &all {
             is_harmless = is_harmless && is_finished(item) && is_data(name, item, read)?;
         }
