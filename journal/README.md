@@ -468,6 +468,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A sound job was taken for set back](bugs/sound-job-is-taken-for-set-back.md)
 - [A spawn whose argument could not be encoded kept a channel open](bugs/refused-value-keeps-a-channel-open.md)
 - [A spawned child ran something other than its function](bugs/child-runs-other-code.md)
+- [A stale link stayed, with status 0](bugs/stale-link-stays-with-status-0.md)
 - [A static program's threads failed their job by passing `vm.max_map_count` together](bugs/static-threads-outgrow-their-worker.md)
 - [A steward kept up a node that could not reach the leader](bugs/cell-node-cut-from-the-leader-swallows-jobs.md)
 - [A stopped `run` left the copy of its standard input](bugs/stopped-run-leaves-its-copy.md)

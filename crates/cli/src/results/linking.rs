@@ -76,7 +76,8 @@ impl Applier<'_> {
                 Decision::LeftOut => {
                     let (name, target) = (item.file.name.clone(), target.clone());
                     self.done.left_out.insert(target.clone().into());
-                    self.done.notices.push(Notice::LinkLeftOut { name, target });
+                    let replaced = item.change.was.as_ref().map(|_| item.path.clone());
+                    self.done.notices.push(Notice::LinkLeftOut { name, target, replaced });
                     self.done.places.remove(&key);
                     continue;
                 }

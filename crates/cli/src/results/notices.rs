@@ -31,7 +31,7 @@ pub enum Notice {
     Interrupted { folder: PathBuf, job: JobRef },
     ChangedRepository,
     Aside { seen: PathBuf, given: PathBuf },
-    LinkLeftOut { name: String, target: String },
+    LinkLeftOut { name: String, target: String, replaced: Option<PathBuf> },
     LinkStays(PathBuf),
     Dangles(PathBuf),
 }
@@ -49,6 +49,7 @@ impl Notice {
             Self::InTheWay { seen: path, .. }
             | Self::ChangedSince(path)
             | Self::WholeCopy { path, .. }
+            | Self::LinkLeftOut { replaced: Some(path), .. }
             | Self::LinkStays(path) => is_due(path),
             // Another folder then lacks a result.
             Self::NotMoved { from, .. } => is_due(from) || !roots.is_original(from),
@@ -159,7 +160,7 @@ impl Notice {
                 seen.display(),
                 show(given)
             ),
-            Self::LinkLeftOut { name, target } => format!(
+            Self::LinkLeftOut { name, target, .. } => format!(
                 "the link {name:?} is left out, since {target:?} is neither a result nor something that the job could read"
             ),
             Self::LinkStays(path) => format!("the link {} stays, since it could not be given its new name", show(path)),
