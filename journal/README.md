@@ -211,6 +211,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A controller that slept for two weeks deleted every ended job as it woke](bugs/sleeping-controller-forgets-jobs.md)
 - [A controller took itself for one more controller](bugs/controller-is-its-own-peer.md)
 - [A controller's full disk cost an ending job its last lines](bugs/full-controller-costs-an-ending-job-its-lines.md)
+- [A copied link to a sent file was dropped](bugs/copied-link-to-a-sent-file-is-dropped.md)
 - [A copy of `/job` was the user's folder](bugs/copy-of-job-is-the-users-folder.md)
 - [A copy of an input folder linked back to the original](bugs/copied-input-folder-links-to-the-original.md)
 - [A coupled borrower was packed on machines that its ranks could not divide](bugs/ranks-are-packed-unevenly.md)

@@ -93,6 +93,8 @@ pub struct Prefetch {
     pub folders: Vec<Files>,
     pub others: Files,
     pub inputs: Files,
+    /// Where the links in input folders lead.
+    pub linked_inputs: BTreeSet<PathBuf>,
     /// The folders that the job looks into to reach all those.
     pub listed: BTreeSet<PathBuf>,
     /// It may execute a program that is linked at fixed addresses.
@@ -182,7 +184,7 @@ impl Prefetch {
             launch.batch.attached,
         )?;
 
-        let Tree { files: mut inputs, listed, roots, .. } = tree;
+        let Tree { files: mut inputs, listed, roots, linked_inputs, .. } = tree;
         let mut policy = Policy::gather(here, &named, &Vec::from_iter(executables));
         // A program's libraries and modules are its own, wherever they were installed.
         let code = BTreeSet::from_iter(others.iter().filter(|it| is_code(it.0)).map(|it| it.1));
@@ -200,6 +202,7 @@ impl Prefetch {
             folders,
             others,
             inputs,
+            linked_inputs,
             listed,
             has_fixed_programs,
             env,

@@ -24,6 +24,8 @@ pub struct Tree {
     pub takes_inputs: bool,
     /// What is added now is what Python needs. Its standard library's folder holds every installed package too, and those stay.
     pub skips_packages: bool,
+    /// Where the links in input folders lead.
+    pub linked_inputs: BTreeSet<PathBuf>,
     whole: BTreeSet<PathBuf>,
     seen: HashSet<OsString>,
     policy: Policy,
@@ -32,13 +34,14 @@ pub struct Tree {
 impl Tree {
     /// A walk stays out of what `policy` keeps private.
     pub fn new(policy: Policy) -> Self {
-        let (files, listed, roots, whole, seen) = Default::default();
+        let (files, listed, roots, linked_inputs, whole, seen) = Default::default();
         Self {
             files,
             listed,
             roots,
             takes_inputs: false,
             skips_packages: false,
+            linked_inputs,
             whole,
             seen,
             policy,
@@ -147,6 +150,9 @@ impl Tree {
         }
         self.add_file(&real);
         self.roots.insert(real.clone());
+        if self.takes_inputs && !self.policy.is_private(&real) {
+            self.linked_inputs.insert(real.clone());
+        }
         is_folder.then_some(real)
     }
 

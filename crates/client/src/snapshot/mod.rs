@@ -34,6 +34,8 @@ const MOST_UNASKED_SETTINGS: usize = 4000;
 /// A job is told its own. They describe the user's machine, and need its network.
 const OWN_SETTINGS: [&str; 6] =
     ["group", "hostname", "hosts", "nsswitch.conf", "passwd", "resolv.conf"];
+/// Each takes room in the catalog, so that a fetch may make links to it.
+const MOST_LINKED_INPUTS: usize = 1000;
 const USUAL_UMASK: u16 = 0o022;
 
 /// Where a job runs as its user's own command would.
@@ -120,6 +122,11 @@ impl Snapshot {
             let outside = real(&[&inputs[..], &launch.images].concat()).into_iter();
             let outside = outside.chain(shared.iter().map(PathBuf::from));
             let outside = outside.filter(|it| !it.starts_with(here));
+            let linked = ahead
+                .linked_inputs
+                .iter()
+                .filter(|it| !it.starts_with(here) && !ahead.policy.is_software(it));
+            let outside = outside.chain(linked.take(MOST_LINKED_INPUTS).cloned());
             let inputs = outside.map(|it| it.to_string_lossy().into()).collect();
             let program = ahead.manifest.is_none().then_some(&ahead.program);
             let copied = program.into_iter().chain(&launch.stdin_source);
