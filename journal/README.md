@@ -245,6 +245,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A failing script lost the end of its log](bugs/failing-script-loses-its-log.md)
 - [A false exit held up every tenant's quota, and blocked a drain](bugs/false-exit.md)
 - [A fault's frame lacked its cause](bugs/fault-frame-lacks-its-cause.md)
+- [A fetch repeated a published append](bugs/fetch-repeats-a-published-append.md)
 - [A fetched link could lead anywhere](bugs/fetched-link-sends-a-private-file.md)
 - [A fetched link replaced its own target](bugs/fetched-link-destroys-its-own-target.md)
 - [A fetched link to an input read another file](bugs/fetched-link-to-an-input-leads-elsewhere.md)

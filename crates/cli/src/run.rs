@@ -168,6 +168,7 @@ impl Args {
         let canceller = Canceller::on_interrupts(attached.clone(), parting)?;
         let submitted = submit(&client, &launch, &snapshot, prepared)?;
         drop(stdin);
+        note_publishing(&launch, submitted.id);
         if self.detach {
             await_listing(&attached, &launch, &submitted, &canceller)?;
             if canceller.watch(submitted.id)? {
@@ -263,6 +264,15 @@ fn upload(client: &Client, launch: &Launch, snapshot: &Snapshot) -> Result<Submi
         bar.set_length(upload.total_bytes);
         bar.set_position(upload.sent_bytes);
     })
+}
+
+/// If the job publishes in its own working folder, a fetch there must not add again what it appended.
+fn note_publishing(launch: &Launch, job: tidewater_model::JobId) {
+    let shared = launch.output.as_ref().filter(|it| it.bucket().is_none());
+    let folder = shared.map(|it| PathBuf::from(format!("/{}", it.path())));
+    if let Some(here) = env::current_dir().ok().filter(|it| Some(it) == folder.as_ref()) {
+        _ = tidewater_client::FetchRecord::lock(job).and_then(|mut it| it.note_publishing(here));
+    }
 }
 
 fn note_needs(launch: &Launch, serving: &Serving, policy: &Policy) {

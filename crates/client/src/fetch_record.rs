@@ -8,6 +8,7 @@
 //! withheld TIME FOLDER    the same, but the user was told that some changes were not applied
 //! superseded TIME PATH    a later job has changed it again
 //! done TIME PATH          it has had the job's change, so whatever else is there came afterwards
+//! publishes TIME FOLDER   it publishes in its own working folder
 //! left CTIME PATH         a fetch has left a file there, with this time of change, or 0 if that tells nothing
 //! ```
 
@@ -27,6 +28,7 @@ const APPLIED: &str = "applied";
 const WITHHELD: &str = "withheld";
 const DONE: &str = "done";
 const LEFT: &str = "left";
+const PUBLISHES: &str = "publishes";
 const SUPERSEDED: &str = "superseded";
 
 /// No other process applies the job while this is held.
@@ -86,6 +88,15 @@ impl FetchRecord {
     /// The paths at which the job's change must not be made a second time.
     pub fn done(&self) -> BTreeSet<&Path> {
         self.paths(DONE)
+    }
+
+    pub fn note_publishing(&mut self, folder: PathBuf) -> io::Result<()> {
+        self.add(PUBLISHES, &[folder])
+    }
+
+    /// The folder that has the job's files once it has succeeded, with no fetch.
+    pub fn published_in(&self) -> BTreeSet<&Path> {
+        self.paths(PUBLISHES)
     }
 
     pub fn finish(

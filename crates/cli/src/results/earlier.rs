@@ -24,6 +24,8 @@ pub(super) struct Ledger {
     job: Option<JobId>,
     /// Only one task is being fetched. It heeds what was done for its array, but the other tasks may yet change the same paths.
     is_task: bool,
+    /// It has one rank, is no array, and has succeeded. So any files that it publishes have their own names.
+    is_lone_success: bool,
     record: Option<FetchRecord>,
     /// The folders that are left as they are.
     skipped: BTreeSet<PathBuf>,
@@ -58,6 +60,17 @@ impl Ledger {
             superseded.contains(path) || is_in(&self.skipped, path) || is_in_git(path)
         };
         items.retain(|it| !(roots.is_original(&it.path) && is_done(&it.path)));
+        let published = record.published_in();
+        let is_published = |it: &Item| {
+            is_in(&published, &it.path)
+                && matches!(disk.found(&it.path), Found::File(now) if now.bytes >= it.file.bytes)
+        };
+        items.retain(|it| {
+            !(self.is_lone_success
+                && it.is_append()
+                && roots.is_original(&it.path)
+                && is_published(it))
+        });
     }
 
     /// A job knows an earlier one's file only by its size and time, which an edit may keep. So where that is not as a fetch
@@ -223,6 +236,10 @@ impl Destination {
     ) -> Result<Applied> {
         (ledger.job, ledger.is_task) =
             (job.state.has_ended().then_some(job.id), job.task.is_some());
+        ledger.is_lone_success = job.state == JobState::Succeeded
+            && job.ranks == 1
+            && job.task.is_none()
+            && job.tasks.is_none();
         let applied = self.fetch_one(client, job, is_own, paths, &mut ledger)?;
         let earlier = ledger.origin.earlier.iter().filter(|_| !ledger.replaced.is_empty());
         for id in earlier.flat_map(|it| it.parse()) {
