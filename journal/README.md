@@ -307,6 +307,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A large Go program crashed as it started](bugs/go-loses-its-zero-register.md)
 - [A large queued job held up other tenants for as long as an overtaker ran](bugs/lasting-overtaker-holds-other-queues.md)
 - [A large tenant's lag stopped at what small ones could owe](bugs/large-tenants-lag-stops.md)
+- [A later job ignored fetched tasks](bugs/later-job-ignores-fetched-tasks.md)
 - [A later job missed a folder's mode](bugs/later-job-misses-a-folders-mode.md)
 - [A leader whose disk failed its syncs led for ever](bugs/leader-cannot-sync.md)
 - [A leader whose disk hung led for ever](bugs/controller-disk-hangs.md)

@@ -5,7 +5,8 @@
 //!
 //! ```text
 //! applied TIME FOLDER     where `/` says that the job changed nothing elsewhere
-//! withheld TIME FOLDER    the same, but the user was told that some changes were not applied
+//! withheld TIME FOLDER    the same, but the user was told that some changes were not applied, or fetched it task by task
+//! task-INDEX TIME FOLDER  that task has been fetched there by itself
 //! superseded TIME PATH    a later job has changed it again
 //! done TIME PATH          it has had the job's change, so whatever else is there came afterwards
 //! publishes TIME FOLDER   it publishes in its own working folder
@@ -27,6 +28,7 @@ const SWEEP_EVERY: u64 = 256;
 const APPLIED: &str = "applied";
 const WITHHELD: &str = "withheld";
 const DONE: &str = "done";
+const TASK: &str = "task-";
 const LEFT: &str = "left";
 const PUBLISHES: &str = "publishes";
 const SUPERSEDED: &str = "superseded";
@@ -108,6 +110,36 @@ impl FetchRecord {
         self.add(DONE, done)?;
         self.add(if is_any_withheld { WITHHELD } else { APPLIED }, folders)?;
         self.file.sync_data()
+    }
+
+    pub fn finish_task(&mut self, task: u32, folders: &[PathBuf]) -> io::Result<()> {
+        self.add(&format!("{TASK}{task}"), folders)
+    }
+
+    /// Counts an array as fetched wherever each of the tasks that changed something has been. `list` gives those, if it has ended.
+    pub(crate) fn sum_up_tasks<E>(
+        job: JobId,
+        list: impl FnOnce() -> Result<Option<BTreeSet<u32>>, E>,
+    ) -> Result<(), E> {
+        let records = path_of(job).and_then(|it| fs::read(it).ok()).unwrap_or_default();
+        let mut fetched = BTreeMap::<&Path, BTreeMap<u32, i64>>::new();
+        for (kind, time_ns, folder) in Self::parse(&records) {
+            if let Some(task) = kind.strip_prefix(TASK).and_then(|it| it.parse().ok()) {
+                fetched.entry(folder).or_default().insert(task, time_ns);
+            }
+        }
+        let known = Self::folders_of(job, i64::MAX);
+        fetched.retain(|folder, _| !known.iter().any(|it| folder.starts_with(it)));
+        let Some(tasks) = (if fetched.is_empty() { None } else { list()? }) else { return Ok(()) };
+        for (folder, times) in fetched {
+            let times: Option<Vec<_>> = tasks.iter().map(|it| times.get(it)).collect();
+            if let Some(last_ns) = times.into_iter().flatten().max() {
+                let head = format!("{WITHHELD} {last_ns} ");
+                let record = [head.as_bytes(), folder.as_os_str().as_bytes(), &[0]].concat();
+                _ = Self::lock(job).and_then(|mut it| it.file.write_all(&record));
+            }
+        }
+        Ok(())
     }
 
     pub fn supersede(&mut self, paths: &[PathBuf]) -> io::Result<()> {

@@ -11,6 +11,7 @@ use std::{
     path::{Path, PathBuf},
     time::Duration,
 };
+use tidewater_model::JobId;
 use tidewater_model::{
     Digest, STDIN_VARIABLE,
     api::{Batch, ClusterInfo, InputRef, JobInfo, Submit},
@@ -270,6 +271,7 @@ impl Client {
         let mut seen = BTreeSet::new();
         for id in std::mem::take(&mut origin.earlier) {
             let Ok(job) = id.parse() else { continue };
+            FetchRecord::sum_up_tasks(job, || self.tasks_with_changes(job))?;
             let folders = FetchRecord::folders_of(job, snapshot.taken_ns);
             if seen.insert(id.clone()) && !folders.contains(Path::new("/")) {
                 let folders = Vec::from_iter(folders.iter().map(|it| it.to_string_lossy().into()));
@@ -278,6 +280,17 @@ impl Client {
             }
         }
         Ok(Some(origin))
+    }
+
+    /// `None` unless the array has ended, and is still whole.
+    fn tasks_with_changes(&self, array: JobId) -> Result<Option<BTreeSet<u32>>, Error> {
+        let listed = self
+            .job(array)
+            .and_then(|it| it.state.has_ended().then(|| self.changes(array, false)).transpose());
+        match listed {
+            Err(Error::Refused { .. }) => Ok(None),
+            listed => Ok(listed?.map(|all| all.iter().filter_map(|it| it.task).collect())),
+        }
     }
 
     fn upload_bytes(

@@ -22,8 +22,8 @@ pub(super) struct Ledger {
     pub lacks_earlier_changes: bool,
     /// `None` unless what is being fetched has ended.
     job: Option<JobId>,
-    /// Only one task is being fetched. It heeds what was done for its array, but the other tasks may yet change the same paths.
-    is_task: bool,
+    /// Only this task is being fetched. It heeds what was done for its array, but the other tasks may yet change the same paths.
+    task: Option<u32>,
     /// It has one rank, is no array, and has succeeded. So any files that it publishes have their own names.
     is_lone_success: bool,
     record: Option<FetchRecord>,
@@ -121,8 +121,10 @@ impl Ledger {
         let replacing = replacing.filter(|it| roots.is_original(&it.path));
         self.replaced = replacing.map(|it| it.path.clone()).collect();
         let folders = if self.is_everywhere { vec!["/".into()] } else { roots.originals() };
-        let record = self.record.take().filter(|_| !self.is_task);
-        _ = record.map(|mut it| it.finish(&folders, &done, is_any_withheld));
+        _ = self.record.take().map(|mut it| match self.task {
+            Some(task) => it.finish_task(task, &[folders, roots.originals()].concat()),
+            None => it.finish(&folders, &done, is_any_withheld),
+        });
     }
 }
 
@@ -234,8 +236,7 @@ impl Destination {
         is_own: bool,
         paths: &mut Vec<PathBuf>,
     ) -> Result<Applied> {
-        (ledger.job, ledger.is_task) =
-            (job.state.has_ended().then_some(job.id), job.task.is_some());
+        (ledger.job, ledger.task) = (job.state.has_ended().then_some(job.id), job.task);
         ledger.is_lone_success = job.state == JobState::Succeeded
             && job.ranks == 1
             && job.task.is_none()
