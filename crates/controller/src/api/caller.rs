@@ -20,7 +20,7 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::JobRef;
+use tidewater_model::{JobRef, api::CONTROLLERS_HEADER};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The holder of a valid token, who has reached the leader.
@@ -148,6 +148,7 @@ impl FromRequestParts<Arc<Controller>> for Caller {
         // Hashes are compared, so how long that takes says nothing about a token.
         let token = TokenHash::of(token.ok_or(Error::UnknownToken)?);
         let leader = controller.leader()?;
+        check_not_a_stray(request, &leader)?;
         let connection = request.extensions.get::<Arc<Connection>>();
         let (scope, limits) = match token == controller.admin_token {
             true => (Scope::Admin, None),
@@ -190,6 +191,23 @@ impl FromRequestParts<Arc<Controller>> for Caller {
             slot,
             is_preparing: false,
         })
+    }
+}
+
+/// A head that is started without its flags founds a cluster of its own, with the same authority and
+/// administrator. Only the client knows that there should be three. Two addresses may be one controller's.
+///
+/// A real single controller may be listed among three too. It has nodes, and the client finds no other.
+fn check_not_a_stray(request: &Parts, leader: &Leader) -> Result<()> {
+    let said =
+        request.headers.get(CONTROLLERS_HEADER).and_then(|it| it.to_str().ok()).unwrap_or("");
+    let (listed, rest) = said.split_once(';').unwrap_or((said, ""));
+    let is_real = || rest.trim() == "no-other" && leader.decide_at_once(|state| state.has_nodes());
+    match listed.trim().parse() {
+        Ok(listed @ 3..) if leader.store.others().next().is_none() && !is_real() => {
+            Err(Error::Alone { listed })
+        }
+        _ => Ok(()),
     }
 }
 
