@@ -133,11 +133,13 @@ impl Heap {
         result
     }
 
-    /// Reads whole pages. What is cut off or twice unreadable is corrupt.
+    /// Reads whole pages. What is cut off is corrupt, but what cannot be read may be sound.
     pub fn read(&self, slot: u64, pages: &mut [u8]) -> Result<(), Refusal> {
+        let slots = slot..slot + (pages.len() / PAGE) as u64;
         let mut read = || self.reads.pass(|| self.file.read_exact_at(pages, slot * PAGE_BYTES));
         read().or_else(|_| read()).map_err(|error| match Errno::from_io_error(&error) {
-            None | Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN) => Refusal::Corrupt,
+            None => Refusal::Corrupt,
+            Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN) => Refusal::Unreadable(slots),
             Some(_) => disk_failed(error),
         })
     }
@@ -166,7 +168,12 @@ impl Heap {
     pub fn is_bloated(&self) -> bool {
         let used = self.free.lock().used() * PAGE_BYTES;
         let slack = (used / 2).max((4 * used).min(32 << 20));
-        self.file.metadata().is_ok_and(|file| file.blocks() * 512 > used + slack)
+        self.allocated_bytes() > used + slack
+    }
+
+    /// How much of the disk the file takes, or 0 if that cannot be told.
+    pub fn allocated_bytes(&self) -> u64 {
+        self.file.metadata().map_or(0, |file| file.blocks() * 512)
     }
 
     /// Whether, with so many more slots, the disk would still have room for the whole file again.

@@ -161,6 +161,21 @@ impl Table {
         }
     }
 
+    /// Whether this is a seal that would be accepted, and would alter nothing.
+    pub fn is_repeated_seal(&self, change: &Change) -> bool {
+        let (key, epoch, wanted) = match *change {
+            Change::Seal(key, epoch) => (key, epoch, None),
+            Change::Revert(key, epoch, stamp) => (key, epoch, Some(stamp)),
+            _ => return false,
+        };
+        let chain = |key| self.threads.get(&key).map(|held| &held.chain);
+        let kept = kept_key(key).and_then(chain).map(|kept| kept.stamp);
+        let wanted = wanted.filter(|_| wanted == kept);
+        chain(key).is_some_and(|chain| {
+            chain.sealed == epoch && !wanted.is_some_and(|stamp| chain.gives_way_to(stamp, epoch))
+        })
+    }
+
     /// What the chain has, if it can be believed.
     pub fn summary(&self, key: ThreadKey) -> Result<Summary, Refusal> {
         let Summary { stamp, log } = self.chain(key)?.summary();
@@ -207,6 +222,11 @@ impl Table {
             Some(Held { body: Body::Corrupt, .. }) => Err(Refusal::Corrupt),
             _ => Ok(None),
         }
+    }
+
+    /// Whether a repair brings the very checkpoint that is held.
+    pub fn is_repeated_by(&self, key: ThreadKey, save: &Save) -> bool {
+        self.threads.get(&key).is_some_and(|held| held.is_repeated_by(save))
     }
 
     pub fn admits(&self, key: ThreadKey, save: &Save) -> Result<(), Refusal> {
@@ -437,8 +457,11 @@ impl Held {
 
     /// Whether a repair brings the very checkpoint that has rotted here.
     fn is_mended_by(&self, save: &Save) -> bool {
-        matches!(self.body, Body::Corrupt)
-            && (save.stamp, save.keep, save.base) == (self.chain.stamp, Some(save.stamp), None)
+        matches!(self.body, Body::Corrupt) && self.is_repeated_by(save)
+    }
+
+    fn is_repeated_by(&self, save: &Save) -> bool {
+        (save.stamp, save.keep, save.base) == (self.chain.stamp, Some(save.stamp), None)
             && save.epoch >= self.chain.sealed
     }
 
@@ -506,7 +529,7 @@ fn kept_key(key: ThreadKey) -> Option<ThreadKey> {
 }
 
 /// The thread that something is held for.
-fn owner_key(key: ThreadKey) -> ThreadKey {
+pub fn owner_key(key: ThreadKey) -> ThreadKey {
     let thread = key.thread.rank().map_or(key.thread, |rank| ThreadId(rank & !KEPT_BIT));
     ThreadKey { thread, ..key }
 }
