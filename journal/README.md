@@ -188,6 +188,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A backup by hard links fails a job](bugs/backup-by-links-fails-a-job.md)
 - [A backup that was restored at new addresses never got a leader](bugs/restore-at-a-new-address.md)
 - [A bare mount point on FUSE was taken for the FUSE mount](bugs/inner-fuse-mount-is-taken-for-the-outer.md)
+- [A batch script's `TMPDIR` held its user's files](bugs/slurm-scripts-tmpdir-is-not-its-own.md)
 - [A batch script had no TMPDIR](bugs/slurm-script-has-no-tmpdir.md)
 - [A batch script lost variables that it named](bugs/slurm-script-loses-named-variables.md)
 - [A batch script's comment sent a secret](bugs/slurm-comment-sends-a-secret.md)
@@ -220,6 +221,8 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A controller that slept for two weeks deleted every ended job as it woke](bugs/sleeping-controller-forgets-jobs.md)
 - [A controller took itself for one more controller](bugs/controller-is-its-own-peer.md)
 - [A controller's full disk cost an ending job its last lines](bugs/full-controller-costs-an-ending-job-its-lines.md)
+- [A copied link to a sent file was dropped](bugs/copied-link-to-a-sent-file-is-dropped.md)
+- [A copy of `/job` was the user's folder](bugs/copy-of-job-is-the-users-folder.md)
 - [A copy of an input folder linked back to the original](bugs/copied-input-folder-links-to-the-original.md)
 - [A coupled borrower was packed on machines that its ranks could not divide](bugs/ranks-are-packed-unevenly.md)
 - [A coupled job that had been parted was never brought together](bugs/parted-job-stays-parted.md)
@@ -252,6 +255,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A failing script lost the end of its log](bugs/failing-script-loses-its-log.md)
 - [A false exit held up every tenant's quota, and blocked a drain](bugs/false-exit.md)
 - [A fault's frame lacked its cause](bugs/fault-frame-lacks-its-cause.md)
+- [A fetch repeated a published append](bugs/fetch-repeats-a-published-append.md)
 - [A fetched link could lead anywhere](bugs/fetched-link-sends-a-private-file.md)
 - [A fetched link replaced its own target](bugs/fetched-link-destroys-its-own-target.md)
 - [A fetched link to an input read another file](bugs/fetched-link-to-an-input-leads-elsewhere.md)
@@ -325,6 +329,8 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A large Go program crashed as it started](bugs/go-loses-its-zero-register.md)
 - [A large queued job held up other tenants for as long as an overtaker ran](bugs/lasting-overtaker-holds-other-queues.md)
 - [A large tenant's lag stopped at what small ones could owe](bugs/large-tenants-lag-stops.md)
+- [A later job ignored fetched tasks](bugs/later-job-ignores-fetched-tasks.md)
+- [A later job missed a folder's mode](bugs/later-job-misses-a-folders-mode.md)
 - [A later job destroyed an edit that kept a file's time](bugs/later-job-destroys-an-edit-that-kept-its-time.md)
 - [A leader whose disk failed its syncs led for ever](bugs/leader-cannot-sync.md)
 - [A leader whose disk hung led for ever](bugs/controller-disk-hangs.md)
@@ -342,6 +348,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A listing in JSON printed a tenant's control characters](bugs/json-listing-prints-a-tenants-escapes.md)
 - [A listing returned files that were made during it](bugs/listing-returns-files-made-during-it.md)
 - [A living process had no folder in `/proc`, and the user had no name](bugs/living-process-has-no-proc-folder.md)
+- [A locked append was taken for a rewrite](bugs/locked-append-is-taken-for-a-rewrite.md)
 - [A lone controller's disk is the only copy](bugs/lone-controllers-disk-is-the-only-copy.md)
 - [A lone replacement head answered for the cluster](bugs/lone-replacement-answers-for-the-cluster.md)
 - [A lone thread stayed on too small a node](bugs/lone-thread-stays-on-a-small-node.md)
@@ -500,6 +507,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A sound job was taken for set back](bugs/sound-job-is-taken-for-set-back.md)
 - [A spawn whose argument could not be encoded kept a channel open](bugs/refused-value-keeps-a-channel-open.md)
 - [A spawned child ran something other than its function](bugs/child-runs-other-code.md)
+- [A stale link stayed, with status 0](bugs/stale-link-stays-with-status-0.md)
 - [A static program was told of a signal stack that it had not](bugs/static-program-is-told-of-a-signal-stack.md)
 - [A static program's threads failed their job by passing `vm.max_map_count` together](bugs/static-threads-outgrow-their-worker.md)
 - [A steward kept up a node that could not reach the leader](bugs/cell-node-cut-from-the-leader-swallows-jobs.md)
@@ -538,6 +546,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A timer gave up a living thread's last lines](bugs/timer-gives-up-a-living-threads-lines.md)
 - [A touched marker was not published](bugs/touched-marker-is-not-published.md)
 - [A typed path named another input, and a walk found inputs twice](bugs/typed-path-names-another-input.md)
+- [A URL hid a named input](bugs/url-hides-a-named-input.md)
 - [A value moved to a namesake, or was excused by one](bugs/value-moves-to-a-namesake.md)
 - [A variable that was given twice had its earlier value](bugs/variable-given-twice.md)
 - [A vast mapping of zeros killed the worker at a warm move](bugs/large-reservation-kills-the-worker.md)
@@ -552,6 +561,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A worker that was killed for memory sent and saved zeros](bugs/reaped-worker-sends-zeros.md)
 - [A worker that was slow to answer held up other tenants' restores and moves](bugs/stalled-worker-holds-up-others.md)
 - [A worker was killed for the page tables of its mapped inputs](bugs/vast-inputs-kill-their-worker.md)
+- [A workflow with a `workdir` lacked its config](bugs/workflow-with-a-workdir-lacks-its-config.md)
 - [Adding a node made a small tenant's spawns fail](bugs/added-node-refuses-spawns.md)
 - [After a change of leader, a node whose clock was in doubt held up every job's success](bugs/doubted-clock-holds-up-success.md)
 - [After a change of leader, one lost thread held back all of its tenant's quota](bugs/new-leader-holds-back-a-quota.md)
@@ -611,6 +621,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Arrays lost results through mounts that looked unrelated](bugs/unlike-mounts-of-a-folder-race-for-a-name.md)
 - [Blank flags for a target hid a project's own, and `--config` hid Tidewater's](bugs/blank-flags-hide-the-projects.md)
 - [Cancelled arrays failed a running job's write](bugs/cancelled-arrays-fail-a-running-jobs-write.md)
+- [Changes to a shared input in the working folder were dropped](bugs/removal-of-a-shared-input-is-dropped.md)
 - [`checkpoint()` never returned if a coupled rank exited at once](bugs/rank-exits-at-birth.md)
 - [Checkpoints stretched a time limit](bugs/checkpoints-stretch-a-time-limit.md)
 - [Children that had exited kept their places](bugs/exited-children-keep-their-places.md)
@@ -656,6 +667,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [`forget` took the last copy of an exited thread's mail](bugs/forget-takes-the-last-mail.md)
 - [`forget` took the last sound copy of a checkpoint when the other was corrupt](bugs/forget-takes-the-last-sound-copy.md)
 - [`forget` trusts a disk that was rolled back to just after its last heartbeat](bugs/forget-trusts-a-disk-from-the-last-heartbeat.md)
+- [`git stash` in a subfolder was applied by half](bugs/git-stash-in-a-subfolder-is-applied-by-half.md)
 - [`health --wait --rack` gave up while all nodes restarted](bugs/health-wait-gives-up-in-a-mass-restart.md)
 - [`health` counted volumes that had been deleted](bugs/health-overlooks-deleted-volumes.md)
 - [`health` said that a machine might be lost while a holder's disk was dead](bugs/health-overlooks-a-dead-disk.md)

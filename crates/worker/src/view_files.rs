@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 use std::collections::{BTreeSet, HashMap};
 use tidewater_model::image::Attributes;
 use tidewater_model::workspace::{
-    Access, Entry, Folder, Lookup, Version, View, child, is_within, split,
+    Access, Entry, Folder, JOB_LINK, Lookup, OWN_SCRATCH, Version, View, child, is_within, split,
 };
 
 /// It sets the numbers of the view's files apart from places among the inputs.
@@ -20,7 +20,7 @@ pub struct ViewFiles {
     /// What is at the paths that have been asked for one by one.
     names: RwLock<HashMap<String, Option<&'static Entry>>>,
     pub earlier: EarlierFiles,
-    /// See [`only_second_names`].
+    /// Listings leave them out until the thread has made something in them. See [`only_second_names`].
     pub unlisted: BTreeSet<String>,
     /// The files that threads have met, by number.
     files: RwLock<HashMap<usize, (&'static str, &'static Version)>>,
@@ -82,6 +82,12 @@ impl ViewFiles {
         let listing = self.listing(folder)?;
         let asked = || *self.names.read().get(path)?;
         listing.entries.get(name).or_else(|| (listing.access == Access::Enter).then(asked)?)
+    }
+
+    /// Whether it is the [`JOB_LINK`], and no link of the user's. Every call follows that, so that `cp -r` and `find` meet a folder.
+    pub fn is_job_link(&self, path: &str) -> bool {
+        path == JOB_LINK
+            && matches!(self.entry(path), Some(Entry::Link(_, it)) if it.time_ns() == 0)
     }
 
     /// Of a folder or a link.
@@ -164,8 +170,36 @@ pub fn only_second_names(view: &View) -> BTreeSet<String> {
     outermost.map(String::from).collect()
 }
 
+/// Returns its path, if the view can have it.
+pub fn add_own_scratch(view: &mut View) -> Option<String> {
+    let Lookup::Found(&Entry::Folder(above)) = view.lookup(split(OWN_SCRATCH)?.0) else {
+        return None;
+    };
+    (!is_within(&view.working_folder, OWN_SCRATCH)).then(|| {
+        view.remove(OWN_SCRATCH);
+        view.insert(OWN_SCRATCH, Entry::Folder(Attributes { mode: 0o755, ..above }));
+        OWN_SCRATCH.into()
+    })
+}
+
 /// Puts an input that is not its user's file into the view. If `path` ends in `/`, it stands for a folder.
+/// What its user has there stays if it is the same, as in a shared folder, so that the job's changes to it come back.
 pub fn graft(view: &mut View, path: &str, bytes: u64, attributes: Attributes) {
+    let folder = path.strip_suffix('/');
+    let is_users = match (view.lookup(folder.unwrap_or(path)), folder) {
+        (Lookup::Found(Entry::File(it)), None) => {
+            (it.bytes, it.attributes.modified_s) == (bytes, attributes.modified_s)
+                && it.changed_ns > 0
+                && it.is_readable
+        }
+        (Lookup::Found(Entry::Folder(it)), Some(folder)) => {
+            it.modified_s == attributes.modified_s && view.folders.contains_key(folder)
+        }
+        _ => false,
+    };
+    if is_users {
+        return;
+    }
     let version = Version {
         bytes,
         attributes,
@@ -175,7 +209,7 @@ pub fn graft(view: &mut View, path: &str, bytes: u64, attributes: Attributes) {
         is_readable: true,
         is_locked: false,
     };
-    match path.strip_suffix('/') {
+    match folder {
         Some(folder) => {
             view.insert(folder, Entry::Folder(Attributes { mode: 0o755, ..attributes }))
         }

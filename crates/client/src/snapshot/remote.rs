@@ -1,12 +1,14 @@
 //! Where a job finds the inputs that lie in its user's stores.
 //!
 //! Each is in the working folder under its base name, and again at its key. If several have one base name, they are only at their keys.
+//! So is one whose base name is on the way to an input of this machine's.
 //! Neither name is a link, so what a job writes there keeps the name that it chose. A key follows its user's links, as any path does.
 
 use super::mounts;
 use crate::Error;
 use crate::prefetch::Files;
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use tidewater_model::image::{Attributes, OUTSIDE};
 use tidewater_model::objects::Url;
@@ -20,6 +22,8 @@ pub struct Names {
     url: Url,
     name: String,
     second: Option<String>,
+    /// The path of a shared folder's input, with no link before its last part.
+    own_path: Option<String>,
 }
 
 pub fn name_all(urls: &[Url]) -> Vec<Names> {
@@ -36,8 +40,8 @@ pub fn name_all(urls: &[Url]) -> Vec<Names> {
             other.0 != url && base(&other.1) == name || other.1.starts_with(&format!("{name}/"))
         };
         match name == own || name.is_empty() || urls.iter().any(has_claim) {
-            true => Names { url: url.clone(), name: own, second: None },
-            false => Names { url: url.clone(), name, second: Some(own) },
+            true => Names { url: url.clone(), name: own, second: None, own_path: None },
+            false => Names { url: url.clone(), name, second: Some(own), own_path: None },
         }
     }))
 }
@@ -47,12 +51,16 @@ pub fn check(all: &[Names]) -> Result<(), Error> {
     let mut owners = BTreeMap::new();
     for (name, one) in all.iter().flat_map(|it| it.both().map(move |name| (name, &it.url))) {
         if let Some(other) = owners.insert(name, one).filter(|it| *it != one) {
-            return Err(Error::Invalid(format!(
-                "the inputs {other} and {one} would both be `{name}` to the job; rename one"
-            )));
+            return Err(clash(other, one, name));
         }
     }
     Ok(())
+}
+
+fn clash(one: impl Display, other: &Url, name: &str) -> Error {
+    Error::Invalid(format!(
+        "the inputs {one} and {other} would both be `{name}` to the job; rename one"
+    ))
 }
 
 /// The path with no link before its last part. The folders on the way are added to `listed`, so that none is made anew.
@@ -97,20 +105,68 @@ impl Names {
             }
         }
         let first = path_of(&self.name, folder);
+        let own = self.second.as_ref().unwrap_or(&self.name);
+        self.own_path = self.url.bucket().is_none().then(|| path_of(own, folder));
         self.second.take_if(|it| {
             let second = path_of(it, folder);
             is_within(&first, &second) || is_within(&second, &first)
         });
     }
 
-    /// Takes whatever the user has at those names out of the view, but for the files `sent` from inside the second.
-    pub fn make_room(&self, view: &mut View, sent: &Files) {
+    /// Gives up a base name that would hide a local input, and fails if a key would. `ways` has the paths that lead to each of those.
+    pub fn give_way(
+        &mut self,
+        folder: &str,
+        ways: &BTreeMap<String, &PathBuf>,
+    ) -> Result<(), Error> {
+        let own_path = self.own_path.clone();
+        let hidden = |name: &str| {
+            let path = Some(path_of(name, folder)).filter(|it| Some(it) != own_path.as_ref())?;
+            ways.get(&path)
+        };
+        if let Some(key) = self.second.take_if(|_| hidden(&self.name).is_some()) {
+            self.name = key;
+        }
+        // The second name of a folder keeps the inputs below it.
+        let second = self.second.iter().filter(|_| !self.url.is_folder());
+        match second.chain([&self.name]).find_map(|name| Some((name, hidden(name)?))) {
+            Some((name, local)) => Err(clash(local.display(), &self.url, name)),
+            None => Ok(()),
+        }
+    }
+
+    /// A shared input's path, if this machine can look there without waiting.
+    pub fn path_here(&self, listed: &BTreeSet<PathBuf>) -> Option<&str> {
+        self.own_path.as_deref().filter(|it| {
+            let path = Path::new(it);
+            path.parent().is_some_and(|it| listed.contains(it))
+                && (!mounts::is_mount(path) || !mounts::hangs(path))
+        })
+    }
+
+    /// Whether the view has this kind of thing at `path`, in the working folder.
+    pub fn is_in_place(&self, view: &View, path: &str) -> bool {
+        is_within(path, &view.working_folder)
+            && match view.lookup(path) {
+                Lookup::Found(Entry::Folder(_)) => self.url.is_folder(),
+                Lookup::Found(Entry::File(_)) => !self.url.is_folder(),
+                _ => false,
+            }
+    }
+
+    /// Takes whatever the user has at those names out of the view, but for the files `sent` from inside the second,
+    /// and for the input itself where it is `in_place`.
+    pub fn make_room(&self, view: &mut View, sent: &Files, in_place: Option<&str>) {
         let first = path_of(&self.name, &view.working_folder);
-        view.remove(&first);
+        if in_place != Some(&first) {
+            view.remove(&first);
+        }
         let Some(second) = self.second.as_ref().map(|it| path_of(it, &view.working_folder)) else {
             return;
         };
-        if let Lookup::Found(_) = view.lookup(&second) {
+        if in_place != Some(&second)
+            && let Lookup::Found(_) = view.lookup(&second)
+        {
             let inside = sent.values().filter_map(|it| it.to_str());
             let inside =
                 inside.filter(|it| self.url.is_folder() && is_within(it, &second) && *it != second);
