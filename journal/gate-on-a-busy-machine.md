@@ -35,7 +35,7 @@ So that bug is excused, by the part that was taken, on top of the 10%, and no mi
 The excuse grows from nothing with the part that was taken. A threshold of 5% was considered, but this machine's host takes 2 to 12%, and verdicts would have jumped there.
 
 Nodes that offer all their cores are due just what those had left, so their cases keep `host_steal.py`.
-Two of them failed with a fifth of their cores taken. `starved/neighbour-pays-for-checkpoints` had a floor of 1.7 CPUs of 2, whatever was taken: its spinner got 0.72 of the 1.47 that were used. The floor is now 85% of what the cores had left. `starved/checkpoints-eat-shares` counted steal, but not other programs.
+Two of them failed with a fifth of their cores taken. `starved/neighbour-pays-for-checkpoints` had a floor of 1.7 CPUs of 2, whatever was taken: its spinner got 0.72 of the 1.47 that were used. The floor is now 85% of what the host left. `starved/checkpoints-eat-shares` counted steal already, and is unchanged. Counting other programs too was tried and undone: a review showed that this would excuse the kernel's work on Tidewater's own checkpoints, and programs on cores that the nodes do not use.
 `starved/arbiter-yields-to-strangers` fails beside a program that takes its cores, as it must. Steal is no stranger to the arbiter, so it is unchanged.
 
 ## Deadlines and setting up

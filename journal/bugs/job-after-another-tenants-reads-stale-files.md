@@ -6,6 +6,8 @@
 
 **Cause.** The dependency was checked against the submitter, and what the job may see against its tenant, which dropped the first job in silence.
 
-**Fix.** Both go by the submitter, who could have fetched those files and sent them. Failing the job was the other option, but it would break a job that only waits for another tenant's.
+**What failed.** Letting the job see what its submitter could fetch. An independent test broke that three ways: a job that only waited read a result that nobody had named, the administrator's `run` applied another tenant's removals as its own, and the second tenant's next job read stale files after all. It was undone.
+
+**Decision.** Files never pass between tenants. The manual says so, and `run` names the job whose changes will not be seen. Failing the job would break one that only waits for another tenant's, which 0.3.0 allows.
 
 **Test.** `tests/cases/changes/job-after-another-tenants-reads-stale-files.py`.

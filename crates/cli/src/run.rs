@@ -169,6 +169,7 @@ impl Args {
         let submitted = submit(&client, &launch, &snapshot, prepared)?;
         drop(stdin);
         note_publishing(&launch, submitted.id);
+        note_other_tenants(&client, &launch, &submitted);
         if self.detach {
             await_listing(&attached, &launch, &submitted, &canceller)?;
             if canceller.watch(submitted.id)? {
@@ -264,6 +265,16 @@ fn upload(client: &Client, launch: &Launch, snapshot: &Snapshot) -> Result<Submi
         bar.set_length(upload.total_bytes);
         bar.set_position(upload.sent_bytes);
     })
+}
+
+/// An administrator's job may wait for another tenant's, but files never pass between tenants.
+fn note_other_tenants(client: &Client, launch: &Launch, job: &JobInfo) {
+    let mut earlier = launch.batch.after.iter().flat_map(|name| client.job(name));
+    if let Some(JobInfo { id, tenant, .. }) = earlier.find(|it| it.tenant != job.tenant) {
+        show::note(format_args!(
+            "job {id} is tenant {tenant}'s, so this job waits for it, but sees only those of its changes that you have fetched already"
+        ));
+    }
 }
 
 /// If the job publishes in its own working folder, a fetch there must not add again what it appended.

@@ -174,7 +174,8 @@ fn on_request(node: &Arc<Node>, sender: Arc<str>, request: Request, responder: R
         Request::SaveAll { most_age } => {
             post(node, move |session| responder.reply(&Reply::Unsaved(session.save_all(most_age))))
         }
-        Request::Ping => responder.reply(&Reply::Pong),
+        Request::Stay if node.is_stopping.load(std::sync::atomic::Ordering::Relaxed) => {}
+        Request::Ping | Request::Stay => responder.reply(&Reply::Pong),
         Request::Seal(keys, seen) => drop(spawn_blocking(move || {
             responder.reply(&holder::seal(&holder, Some(&sender), keys, seen))
         })),

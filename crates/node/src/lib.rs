@@ -79,6 +79,7 @@ struct Node {
     joined: tokio::sync::Notify,
     /// Whether a leader has admitted this process, and so agreed that its folder goes with its name.
     was_admitted: std::sync::atomic::AtomicBool,
+    is_stopping: std::sync::atomic::AtomicBool,
     volumes_changed: tokio::sync::Notify,
     chains: Chains,
     volumes: VolumeStore,
@@ -188,6 +189,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         controllers: Controllers::new(endpoint.clone(), args.controllers, affiliation),
         joined: Default::default(),
         was_admitted: Default::default(),
+        is_stopping: Default::default(),
         volumes_changed: Default::default(),
         endpoint,
         chains,

@@ -6,7 +6,7 @@ One tenant here keeps rewriting its memory, and is checkpointed often. The nodes
 The other's workers must have its whole share.
 A miss is steady, so a part of a minute shows it. It needs four idle cores."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
-from host_steal import is_fair
+from host_steal import Steal, is_fair
 from kernel_shares import *
 
 SECONDS = 15
@@ -21,8 +21,8 @@ with cluster:
     charged_s = lambda: {it: sum(node.get("charged_s", {}).get(it, 0) for node in cluster.listing("nodes")) for it in jobs}
     nodes_s = lambda: sum(cpu_s(cluster.family(node)[0]) for node in cluster.nodes)
     before_s, charged_before_s = nodes_s(), charged_s()
-    taken = Taken()
-    got, stolen = mean_cpus(cluster, jobs, SECONDS), 1 - taken.part_left()
+    steal = Steal()
+    got, stolen = mean_cpus(cluster, jobs, SECONDS), steal.part()
     charged = {it: (total_s - charged_before_s[it]) / SECONDS for it, total_s in charged_s().items()}
     own = (nodes_s() - before_s) / SECONDS
     verdict(sum(charged.values()) <= 1.05 * own and is_fair(got["spinner"], 1, stolen) and all(is_fair(got[it] + charged[it], 1, stolen) for it in jobs),

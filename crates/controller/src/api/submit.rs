@@ -51,8 +51,9 @@ pub async fn submit(caller: Caller, Json(submit): Json<Submit>) -> Result<Json<J
     };
     let asked = terms.origin.clone();
     if let Some(origin) = terms.origin.as_mut().filter(|it| !it.earlier.is_empty()) {
-        let allowed =
-            |state: &mut State| state.allowed_earlier(caller.scope, &after, &origin.earlier);
+        let allowed = |state: &mut State| {
+            state.allowed_earlier(Scope::Tenant(tenant), &after, &origin.earlier)
+        };
         std::sync::Arc::make_mut(origin).earlier = caller.decide(allowed).await?;
     }
     let queues = submit.batch.queue || terms.array.is_some() || !after.is_empty();

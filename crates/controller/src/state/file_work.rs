@@ -108,18 +108,13 @@ impl State {
         origin.into_iter().flat_map(|it| &it.earlier).flat_map(|it| it.parse())
     }
 
-    /// Those of `asked` whose changes a job that runs `after` those may see: its submitter could fetch them. What is published goes to its store instead.
-    pub fn allowed_earlier(
-        &self,
-        submitter: Scope,
-        after: &[JobId],
-        asked: &[String],
-    ) -> Vec<String> {
+    /// Those of `asked` whose changes a job that runs `after` those may see. What is published goes to its store instead.
+    pub fn allowed_earlier(&self, tenant: Scope, after: &[JobId], asked: &[String]) -> Vec<String> {
         let before = after.iter().flat_map(|&it| self.earlier_ids(it).chain([it]));
         let mut before = BTreeSet::from_iter(before);
         let is_seen = |id: &JobId| {
             let job = self.jobs.get(id).map(|it| &it.submission.job);
-            job.is_some_and(|it| submitter.covers(it.tenant) && !it.spec.publishes)
+            job.is_some_and(|it| tenant.covers(it.tenant) && !it.spec.publishes)
         };
         let ids = asked.iter().flat_map(|it| it.parse()).filter(|it| before.remove(it));
         ids.filter(is_seen).map(|it| it.to_string()).collect()

@@ -45,7 +45,7 @@ impl LastSave {
 
     /// As [`LastSave::is_over`], for the threads of the only machine that stays, if there is just one.
     ///
-    /// A silent machine may be dead, so nothing is over until it answers or has lost its lease.
+    /// A silent machine may be dead or stopping, so nothing is over until it answers, or the directory knows.
     pub async fn is_over_on_survivors(&mut self, node: &Node) -> bool {
         let survivors = ask(node, |session| session.survivors()).await;
         let machines = BTreeSet::from_iter(survivors.iter().map(|it| it.machine.as_str()));
@@ -86,7 +86,7 @@ async fn ask<T: Default + Send + 'static>(
 async fn do_machines_answer(node: &Node, survivors: &[Survivor], count: usize) -> bool {
     let ping = async |nth: usize| {
         let Survivor { machine, contact } = &survivors[nth];
-        let reply = node.endpoint.call::<Reply>(contact, &Request::Ping, LONGEST_STANDSTILL).await;
+        let reply = node.endpoint.call::<Reply>(contact, &Request::Stay, LONGEST_STANDSTILL).await;
         reply.is_ok().then_some(machine)
     };
     let mut answers = stream::iter(0..survivors.len()).map(ping).buffer_unordered(PINGS_AT_ONCE);

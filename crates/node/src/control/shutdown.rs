@@ -9,7 +9,7 @@ use super::last_save::LastSave;
 use crate::Node;
 use parking_lot::Mutex;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tidewater_protocol::wire::control::{DrainProgress, Reply, Request};
 use tokio::signal::unix::{SignalKind, signal};
@@ -31,6 +31,7 @@ pub fn listen(node: Arc<Node>, drain_timeout: Duration) -> io::Result<impl Futur
         tracing::info!(
             "draining for up to {drain_timeout:?}; another signal stops this node at once"
         );
+        node.is_stopping.store(true, Relaxed);
         let answered_at = Mutex::new(Instant::now());
         let why = tokio::select! {
             biased;

@@ -65,6 +65,8 @@ pub enum Request {
     VerifyVolume(VolumeRepair),
     /// From a stopping node, to the last that stays: give each thread a checkpoint no older than this.
     SaveAll { most_age: Duration },
+    /// From a stopping node: answer as to a ping, unless you are stopping too.
+    Stay,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
