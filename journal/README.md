@@ -348,7 +348,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A listing in JSON printed a tenant's control characters](bugs/json-listing-prints-a-tenants-escapes.md)
 - [A listing returned files that were made during it](bugs/listing-returns-files-made-during-it.md)
 - [A living process had no folder in `/proc`, and the user had no name](bugs/living-process-has-no-proc-folder.md)
-- [A locked append was taken for a rewrite](bugs/locked-append-is-taken-for-a-rewrite.md)
+- [A locked append is taken for a rewrite (open)](bugs/locked-append-is-taken-for-a-rewrite.md)
 - [A lone controller's disk is the only copy](bugs/lone-controllers-disk-is-the-only-copy.md)
 - [A lone replacement head answered for the cluster](bugs/lone-replacement-answers-for-the-cluster.md)
 - [A lone thread stayed on too small a node](bugs/lone-thread-stays-on-a-small-node.md)
@@ -621,7 +621,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Arrays lost results through mounts that looked unrelated](bugs/unlike-mounts-of-a-folder-race-for-a-name.md)
 - [Blank flags for a target hid a project's own, and `--config` hid Tidewater's](bugs/blank-flags-hide-the-projects.md)
 - [Cancelled arrays failed a running job's write](bugs/cancelled-arrays-fail-a-running-jobs-write.md)
-- [Changes to a shared input in the working folder were dropped](bugs/removal-of-a-shared-input-is-dropped.md)
+- [Changes to a shared input in the working folder are dropped (open)](bugs/removal-of-a-shared-input-is-dropped.md)
 - [`checkpoint()` never returned if a coupled rank exited at once](bugs/rank-exits-at-birth.md)
 - [Checkpoints stretched a time limit](bugs/checkpoints-stretch-a-time-limit.md)
 - [Children that had exited kept their places](bugs/exited-children-keep-their-places.md)

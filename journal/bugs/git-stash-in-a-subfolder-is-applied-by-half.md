@@ -11,3 +11,5 @@
 **Test.** `changes/git-stash-in-a-subfolder-is-applied-by-half.py`.
 
 **Cost.** Such a job needs `--apply-in` for the repository's top folder.
+
+**What it broke at first.** An independent test showed that `git status` in a submodule or a worktree then withheld all results, since their indexes counted as history (`changes/git-status-with-a-submodule-withholds-results.py`). They no longer do.

@@ -183,23 +183,7 @@ pub fn add_own_scratch(view: &mut View) -> Option<String> {
 }
 
 /// Puts an input that is not its user's file into the view. If `path` ends in `/`, it stands for a folder.
-/// What its user has there stays if it is the same, as in a shared folder, so that the job's changes to it come back.
 pub fn graft(view: &mut View, path: &str, bytes: u64, attributes: Attributes) {
-    let folder = path.strip_suffix('/');
-    let is_users = match (view.lookup(folder.unwrap_or(path)), folder) {
-        (Lookup::Found(Entry::File(it)), None) => {
-            (it.bytes, it.attributes.modified_s) == (bytes, attributes.modified_s)
-                && it.changed_ns > 0
-                && it.is_readable
-        }
-        (Lookup::Found(Entry::Folder(it)), Some(folder)) => {
-            it.modified_s == attributes.modified_s && view.folders.contains_key(folder)
-        }
-        _ => false,
-    };
-    if is_users {
-        return;
-    }
     let version = Version {
         bytes,
         attributes,
@@ -209,7 +193,7 @@ pub fn graft(view: &mut View, path: &str, bytes: u64, attributes: Attributes) {
         is_readable: true,
         is_locked: false,
     };
-    match folder {
+    match path.strip_suffix('/') {
         Some(folder) => {
             view.insert(folder, Entry::Folder(Attributes { mode: 0o755, ..attributes }))
         }

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail.
 """A new file that `flock` or `touch` makes before a `>>` is only appended to. One that was emptied or renamed first is rewritten."""
 from change_rig import WORK, texts
 from rig import SCRATCH, Cluster, verdict

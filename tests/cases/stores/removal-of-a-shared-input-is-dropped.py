@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail.
 """A job's changes to a `file://` input that lies in its working folder come back, as those to any file there do."""
 import os
 import shutil

@@ -60,9 +60,11 @@ pub fn top_of(path: &Path) -> Option<&Path> {
     split(path).map(|it| it.0)
 }
 
-/// Whether it lies in a `.git`, and is more than the index, which any command may write.
+/// Whether it lies in a `.git`, and is more than an index, which any command may write. Submodules and worktrees have their own.
 pub fn is_history(path: &Path) -> bool {
-    split(path).is_some_and(|(_, name)| name != "index")
+    let is_inner = |name: &str| name.starts_with("modules/") || name.starts_with("worktrees/");
+    let is_index = |name: &str| name == "index" || is_inner(name) && name.ends_with("/index");
+    split(path).is_some_and(|(_, name)| !is_index(name))
 }
 
 /// Drops each index that differs from the user's only in what it caches of their files, which `git status` renews.

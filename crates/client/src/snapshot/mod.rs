@@ -89,7 +89,7 @@ impl Snapshot {
         let here = launch.workspace.as_ref().map(|it| it.folder.clone());
         let lister = Lister::new(ahead.policy.clone(), here.clone(), real(&launch.images));
         let mut remote = remote::name_all(&launch.remote_inputs);
-        let (mut view, mut shared) = (None, Vec::new());
+        let mut view = None;
         if here.is_some() || ahead.manifest.is_some() {
             let folder = here.as_deref().map_or(Ok(JOB_LINK), text)?;
             remote.iter_mut().for_each(|it| it.find(folder, here.as_deref(), &mut ahead.listed));
@@ -102,25 +102,13 @@ impl Snapshot {
             remote.iter_mut().try_for_each(|it| it.give_way(folder, &ways))?;
             ahead.listed.extend(here.iter().flat_map(|it| it.ancestors()).map(PathBuf::from));
             let taken = view.insert(take_view(launch, &ahead, &lister, folder));
-            // Otherwise the store is listed later than this view, or gets the job's changes in place of the folder.
-            let may_stay =
-                here.is_some() && launch.batch.after.is_empty() && launch.output.is_none();
-            for names in &remote {
-                let path = names.path_here(&ahead.listed);
-                shared.extend(path.map(String::from));
-                let in_place = path.filter(|it| may_stay && names.is_in_place(taken, it));
-                if let Some(top) = in_place.filter(|it| Path::new(it).is_dir()) {
-                    list_below(taken, &lister, top, MOST_DETACHED_NAMES);
-                }
-                names.make_room(taken, &ahead.inputs, in_place);
-            }
+            remote.iter().for_each(|it| it.make_room(taken, &ahead.inputs));
         }
         remote::check(&remote)?;
         let origin = here.as_ref().map(|here| {
             let inputs =
                 Vec::from_iter(launch.inputs.iter().filter(|it| !launch.is_stdin(it)).cloned());
             let outside = real(&[&inputs[..], &launch.images].concat()).into_iter();
-            let outside = outside.chain(shared.iter().map(PathBuf::from));
             let outside = outside.filter(|it| !it.starts_with(here));
             let linked = ahead
                 .linked_inputs

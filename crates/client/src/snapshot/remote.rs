@@ -135,38 +135,14 @@ impl Names {
         }
     }
 
-    /// A shared input's path, if this machine can look there without waiting.
-    pub fn path_here(&self, listed: &BTreeSet<PathBuf>) -> Option<&str> {
-        self.own_path.as_deref().filter(|it| {
-            let path = Path::new(it);
-            path.parent().is_some_and(|it| listed.contains(it))
-                && (!mounts::is_mount(path) || !mounts::hangs(path))
-        })
-    }
-
-    /// Whether the view has this kind of thing at `path`, in the working folder.
-    pub fn is_in_place(&self, view: &View, path: &str) -> bool {
-        is_within(path, &view.working_folder)
-            && match view.lookup(path) {
-                Lookup::Found(Entry::Folder(_)) => self.url.is_folder(),
-                Lookup::Found(Entry::File(_)) => !self.url.is_folder(),
-                _ => false,
-            }
-    }
-
-    /// Takes whatever the user has at those names out of the view, but for the files `sent` from inside the second,
-    /// and for the input itself where it is `in_place`.
-    pub fn make_room(&self, view: &mut View, sent: &Files, in_place: Option<&str>) {
+    /// Takes whatever the user has at those names out of the view, but for the files `sent` from inside the second.
+    pub fn make_room(&self, view: &mut View, sent: &Files) {
         let first = path_of(&self.name, &view.working_folder);
-        if in_place != Some(&first) {
-            view.remove(&first);
-        }
+        view.remove(&first);
         let Some(second) = self.second.as_ref().map(|it| path_of(it, &view.working_folder)) else {
             return;
         };
-        if in_place != Some(&second)
-            && let Lookup::Found(_) = view.lookup(&second)
-        {
+        if let Lookup::Found(_) = view.lookup(&second) {
             let inside = sent.values().filter_map(|it| it.to_str());
             let inside =
                 inside.filter(|it| self.url.is_folder() && is_within(it, &second) && *it != second);

@@ -8,7 +8,6 @@ use super::signals::Disposition;
 use super::tree::{Node, Tree, delivered_name, inside};
 use super::view::is_scratch;
 use crate::thread::{Next, Outcome, Stop, Thread, ready};
-use crate::view_files::id_of;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::api::STATUS_TIDEWATER_FAILED;
@@ -22,8 +21,6 @@ use tidewater_protocol::wire::control::Stream;
 pub(super) struct Changes {
     /// The written files that have only been appended to, each with the path and the length that it began with.
     appended: BTreeMap<u64, (String, u64)>,
-    /// The new files that were made as `touch` makes one, and have not been written, each with the number of its path.
-    blank: BTreeMap<u64, usize>,
     /// Of the first name that is left.
     is_metadata_handed_over: bool,
     /// The last folder whose time has been handed over, and whether that was the last of all.
@@ -55,22 +52,10 @@ impl Thread {
         &mut self.state.process.tree.layer.changes
     }
 
-    /// The file has just been made, by a call that would have left an old one as it was.
-    pub(super) fn note_blank(&mut self, file: u64, path: &str) {
+    /// The file has just been made, for a descriptor with `O_APPEND`.
+    pub(super) fn note_new_for_appending(&mut self, file: u64, path: &str) {
         // A file that was removed and made again is a new one, however short the old one was.
         if self.view().is_some_and(|it| it.entry(path).is_none()) {
-            let tree = &mut self.state.process.tree;
-            let blank = &mut tree.layer.changes.blank;
-            if blank.len() > 2 * tree.contents.len() {
-                blank.retain(|it, _| tree.contents.contains_key(it));
-            }
-            blank.insert(file, id_of(path));
-        }
-    }
-
-    /// The file is being opened with `O_APPEND`.
-    pub(super) fn note_open_for_appending(&mut self, file: u64, path: &str) {
-        if self.changes().blank.remove(&file) == Some(id_of(path)) && self.contents(file).len == 0 {
             self.note_appending(file, path);
         }
     }
@@ -164,7 +149,6 @@ impl Thread {
 
     pub(super) fn note_rewriting(&mut self, file: u64) {
         self.changes().appended.remove(&file);
-        self.changes().blank.remove(&file);
     }
 
     fn base(&self, path: &str) -> Option<Base> {

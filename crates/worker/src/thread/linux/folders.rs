@@ -139,9 +139,9 @@ impl Thread {
                 self.check_can_make(&path, fx)?;
                 let node = self.create(path.clone(), mode)?;
                 if let Node::Written(file) = node
-                    && flags & (libc::O_TRUNC | libc::O_EXCL) == 0
+                    && flags & (libc::O_APPEND | libc::O_TRUNC | libc::O_EXCL) == libc::O_APPEND
                 {
-                    self.note_blank(file, &path);
+                    self.note_new_for_appending(file, &path);
                 }
                 node
             }
@@ -170,11 +170,6 @@ impl Thread {
                 return Err(missing);
             }
         };
-        if let Node::Written(file) = node
-            && has(libc::O_APPEND)
-        {
-            self.note_open_for_appending(file, &path);
-        }
         if self.executable.is_some() {
             self.note_search(&asked, true);
         }
