@@ -14,3 +14,5 @@ Asking only its own address fails on a machine that resolves its own name to its
 **Test.** `tests/cases/upkeep/wrong-index-throws-out-a-sound-member.py` and `replaced-head-of-the-same-name-evicts-its-successor.py`.
 
 **Cost.** Two new questions between supervisors. One round of them before each start, which takes up to 3 s while a supervisor is silent. A member cannot start while no other supervisor can dial it.
+
+**What it broke at first.** An independent test showed that a successor was kept out while the old machine's supervisor ran on, and also once a name had briefly led to the wrong head. The question went over a pooled connection, which the asking kept alive, so the name was never looked up again. It now is, each time (`upkeep/head-with-a-dead-disk-keeps-its-successor-out.py`, `upkeep/corrected-name-still-keeps-a-head-out.py`).

@@ -19,3 +19,5 @@ The lone head could stop when another cluster's leader calls it, but that is a r
 **Test.** `tests/cases/upkeep/lone-replacement-answers-for-the-cluster.py`.
 
 **Cost.** One header. A single controller that is listed among three addresses takes two rounds for each request, and does not answer while one of the others times out, or before it has a node.
+
+**What it broke at first.** An independent test forgot a real single controller's last node, and was then refused and advised to empty the only copy of every job. Jobs now count as nodes do, and the message gives no such advice (`upkeep/sole-controller-asks-to-be-emptied.py`).

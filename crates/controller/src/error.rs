@@ -24,8 +24,8 @@ pub enum Error {
     #[error("this controller does not lead just now; try another, or again in a moment")]
     NotLeader,
     #[error(
-        "this controller runs alone, and the client's config lists {listed}; empty its folder and \
-         start it with --peers and --etcd, or list only it in the config"
+        "this controller runs alone, and the client's config lists {listed}; if it is the cluster's only \
+         one, list only it in the config, and if it was to replace a head, see OPERATIONS.md"
     )]
     Alone { listed: usize },
 }

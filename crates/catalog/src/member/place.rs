@@ -10,9 +10,12 @@ use super::supervisor::{REQUEST_DEADLINE, Supervisor, WATCH_EVERY, members};
 use crate::etcd::Client;
 use crate::etcd::api::{ListMembers, Member, UpdateMember};
 use anyhow::Result;
-use futures::future::join_all;
+use futures::future::{join_all, ready};
+use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
 use tidewater_transport::Endpoint;
+use tokio::net::lookup_host;
 use tokio::time::{sleep, timeout};
 
 /// Drawn at random as a supervisor starts.
@@ -30,8 +33,13 @@ pub(super) enum Question {
     InstanceAt(String),
 }
 
+/// The name is looked up each time, since a connection that was made by it may lead to a machine that has lost it.
 pub(super) async fn instance_at(endpoint: &Endpoint, address: &str) -> Option<Instance> {
-    endpoint.call(address, &Question::Instance, REQUEST_DEADLINE).await.ok()
+    let found = timeout(REQUEST_DEADLINE, lookup_host(address)).await.ok()?.ok()?;
+    let ask = |at: SocketAddr| async move {
+        endpoint.call(&at.to_string(), &Question::Instance, REQUEST_DEADLINE).await.ok()
+    };
+    FuturesUnordered::from_iter(found.map(ask)).filter_map(ready).next().await
 }
 
 impl Supervisor {

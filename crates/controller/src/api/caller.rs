@@ -197,12 +197,13 @@ impl FromRequestParts<Arc<Controller>> for Caller {
 /// A head that is started without its flags founds a cluster of its own, with the same authority and
 /// administrator. Only the client knows that there should be three. Two addresses may be one controller's.
 ///
-/// A real single controller may be listed among three too. It has nodes, and the client finds no other.
+/// A real single controller may be listed among three too. It has nodes or jobs, and the client finds no other.
 fn check_not_a_stray(request: &Parts, leader: &Leader) -> Result<()> {
     let said =
         request.headers.get(CONTROLLERS_HEADER).and_then(|it| it.to_str().ok()).unwrap_or("");
     let (listed, rest) = said.split_once(';').unwrap_or((said, ""));
-    let is_real = || rest.trim() == "no-other" && leader.decide_at_once(|state| state.has_nodes());
+    let is_real =
+        || rest.trim() == "no-other" && leader.decide_at_once(|state| state.has_nodes_or_jobs());
     match listed.trim().parse() {
         Ok(listed @ 3..) if leader.store.others().next().is_none() && !is_real() => {
             Err(Error::Alone { listed })

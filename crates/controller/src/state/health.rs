@@ -35,11 +35,11 @@ impl State {
         node.may_have_unreported_moves().then_some(node.id())
     }
 
-    /// Whether the cluster is one machine, and is meant to be.
-    pub fn has_nodes(&self) -> bool {
-        self.members.nodes().next().is_some()
+    pub fn has_nodes_or_jobs(&self) -> bool {
+        self.members.nodes().next().is_some() || !self.jobs.is_empty()
     }
 
+    /// Whether the cluster is one machine, and is meant to be.
     pub fn is_single_machine(&self) -> bool {
         self.members.is_single_machine()
     }
