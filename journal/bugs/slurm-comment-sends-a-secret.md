@@ -6,8 +6,8 @@
 
 **Cause.** [An earlier fix](slurm-script-loses-named-variables.md) looked at single lines, and kept the comment wherever it was in doubt.
 
-**Fix.** One pass over the script follows quotes, escapes, substitutions and here-documents, and drops the comments between them.
+**What failed** (`../batch-script-scanner.patch`). One pass followed quotes, escapes, substitutions and here-documents. An independent test had it leave out five variables that scripts read, with status 0, and send whole-line comments' secrets once it was in doubt. It was undone.
 
-**Test.** `tests/cases/guards/slurm-comment-sends-a-secret.py`, and more spellings in the unit test of `sbatch::words`.
+**Fix, in part.** A line's comment is now dropped if its substitutions are all closed. After a here-document or a string of several lines, comments are still searched, since a missed variable would change the answer.
 
-**Cost.** Comments are still searched after a `case` inside `$(...)`, a single quote inside `"${...}"`, or a `<<` that is a shift. A missed variable would change the answer, so doubt goes that way.
+**Tests.** The unit test of `sbatch::words`, and `tests/cases/guards/slurm-comment-sends-a-secret.py`, which is marked.

@@ -44,7 +44,7 @@ struct Written {
 
 impl Saving {
     pub(crate) fn begin(store: &Arc<Store>, key: ThreadKey, save: Save) -> Result<Self, Refusal> {
-        store.admits(key, &save, false)?;
+        store.admits(key, &save)?;
         let (mark, writer) = (store.heap.mark(), Ok(LayerWriter::new(store, BLOCK_SLOTS)));
         Ok(Self { store: store.clone(), key, save, mark, written: Vec::new(), writer, head: None })
     }
@@ -86,7 +86,7 @@ impl Saving {
 impl Written {
     /// Checks what this inherits against the checkpoint now held, and names that one.
     fn check_base(&self, store: &Arc<Store>) -> Result<Option<Stamp>, Refusal> {
-        store.admits(self.key, &self.save, true)?;
+        store.admits(self.key, &self.save)?;
         let (over, held) = match self.save.base {
             None => (None, PageSet::default()),
             Some(_) => {

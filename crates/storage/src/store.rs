@@ -176,13 +176,12 @@ impl Store {
         Ok(())
     }
 
-    /// As [`Table::admits`]. A chain that cannot be read is mended as a corrupt one is, but is given up only once
-    /// the save `is_synced`.
-    pub fn admits(&self, key: ThreadKey, save: &Save, is_synced: bool) -> Result<(), Refusal> {
+    /// As [`Table::admits`]. A chain that still cannot be read as its repair begins is given up, since the disk may lack room for both.
+    pub fn admits(&self, key: ThreadKey, save: &Save) -> Result<(), Refusal> {
         let readable = self.check_readable(key);
         let mut state = self.ledger.lock();
         if readable.is_err() && state.table.is_repeated_by(key, save) {
-            return if is_synced { state.apply(&Change::Condemn(key).into()) } else { Ok(()) };
+            return state.apply(&Change::Condemn(key).into());
         }
         state.table.admits(key, save)?;
         if save.base.is_some() { readable } else { Ok(()) }

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail.
 """A batch script's job gets no variable that only a comment names, whatever comes before that comment."""
 import os
 

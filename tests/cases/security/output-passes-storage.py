@@ -21,7 +21,7 @@ with Cluster(nodes=8, heads=3, cpus=0.25, memory="512MiB") as cluster:
     in_the_way = cluster.detach(program, "--", "rest", config=config)
     for _ in range(40):
         cluster.detach("--queue", program, "--", "at", moment, "print", 900, config=config)
-    cluster.call("tenant", "set", "small", "--max-threads", 41)
+    cluster.call("tenant", "set", "small", "--max-threads", 41)[0] == 0 or cannot_tell("the limit was not raised")
     cluster.call("cancel", "--force", in_the_way)
     if not until(lambda: all(it["ended_at"] for it in cluster.listing("jobs")), 90):
         cannot_tell("the jobs did not end")

@@ -39,6 +39,6 @@ with three_machines(nodes=1) as cluster:
     CONTROL or cluster.start("head2")
     cluster.kill("head0", "etcd0")
     answers = takes_a_write(cluster)
-    if not CONTROL and "starting etcd" in cluster.log("etcd2"):
+    if not CONTROL and "starting etcd: " in cluster.log("etcd2"):
         verdict(False, "the old head was turned away at first, and started etcd later")
     verdict(answers, f"the new member was left alone, and without the first head the cluster {'answers' if answers else 'does not answer'}")

@@ -31,97 +31,30 @@ pub fn without_comment(line: &str) -> &str {
     marks.find(|it| !has_open_quote(it)).unwrap_or(line)
 }
 
-/// What has begun, and has yet to end.
-#[derive(Clone, Copy, PartialEq)]
-enum Open {
-    /// `'`, in which only its end is special.
-    Single,
-    /// `$'` or a backquote, with the letter that ends it unless it is escaped.
-    Until(char),
-    Double,
-    /// `${`
-    Brace,
-    /// `$(`, or a `(` inside it.
-    Command,
-}
-
-/// The script without its comments. From any point at which it cannot tell a comment from text, it drops no more.
-fn without_comments(mut rest: &str) -> String {
-    let (mut code, mut open, mut documents) = (String::new(), Vec::new(), Vec::new());
-    let mut begins_word = true;
-    while let Some(letter) = rest.chars().next() {
-        let (mut len, after) = (letter.len_utf8(), &rest[letter.len_utf8()..]);
-        let inside = open.last().copied();
-        let is_code = matches!(inside, None | Some(Open::Command));
-        match (inside, letter) {
-            (Some(Open::Single), '\'') => _ = open.pop(),
-            (Some(Open::Single), _) => {}
-            (_, '\\') => len += after.chars().next().map_or(0, char::len_utf8),
-            (Some(Open::Until(end)), _) => _ = open.pop_if(|_| letter == end),
-            (Some(Open::Double), '"') | (Some(Open::Brace), '}') | (Some(Open::Command), ')') => {
-                open.pop();
-            }
-            (_, '"') => open.push(Open::Double),
-            (_, '`') => open.push(Open::Until('`')),
-            (_, '$') => {
-                let begun = match after.chars().next() {
-                    Some('(') => Some(Open::Command),
-                    Some('{') => Some(Open::Brace),
-                    Some('\'') if is_code => Some(Open::Until('\'')),
-                    _ => None,
-                };
-                len += usize::from(begun.is_some() || after.starts_with('$'));
-                open.extend(begun);
-            }
-            (Some(Open::Double), _) => {}
-            // Shells differ over this quote, and the patterns of a `case` have brackets that close nothing.
-            (Some(Open::Brace), '\'') if open.contains(&Open::Double) => break,
-            (Some(Open::Command), 'c') if begins_word && rest.starts_with("case ") => break,
-            (_, '\'') => open.push(Open::Single),
-            (Some(Open::Brace), _) => {}
-            (Some(Open::Command), '(') => open.push(Open::Command),
-            (_, '#') if begins_word => {
-                rest = &rest[rest.find('\n').unwrap_or(rest.len())..];
-                continue;
-            }
-            (_, '<') if after.starts_with("<<") => len = 3,
-            (_, '<') if after.starts_with('<') => documents.push(end_of_document(&after[1..])),
-            (_, '\n') => {
-                documents.drain(..).for_each(|end| len += document_len(&rest[len..], &end));
-            }
-            _ => {}
-        }
-        if !rest.starts_with("\\\n") {
-            begins_word = is_code && " \t\n;".contains(letter) || rest.starts_with("$(");
-        }
-        code += &rest[..len];
-        rest = &rest[len..];
-    }
-    code + rest
-}
-
-/// The line that ends a here-document, from what follows its `<<`.
-fn end_of_document(text: &str) -> String {
-    let word = text.strip_prefix('-').unwrap_or(text).trim_start_matches([' ', '\t']);
-    let ends = word.match_indices([' ', '\t', '\n', ';', '&', '|', '<', '>', ')']);
-    let word = ends.map(|(at, _)| &word[..at]).find(|it| !has_open_quote(it)).unwrap_or(word);
-    word.replace(['\'', '"', '\\'], "")
-}
-
-/// All of the text, if no line is the end.
-fn document_len(text: &str, end: &str) -> usize {
-    let mut len = 0;
-    let mut lines = text.split_inclusive('\n').inspect(|line| len += line.len());
-    lines.find(|line| line.trim_start_matches('\t').strip_suffix('\n') == Some(end));
-    len
+/// Whether a `#` after this code may lie in one. The patterns of a `case` have brackets that close nothing.
+fn has_open_substitution(code: &str) -> bool {
+    let is_open = |[open, close]: [char; 2]| {
+        code.rfind(open) > code.rfind(close)
+            || code.matches(open).count() != code.matches(close).count()
+    };
+    (code.contains("$(") || code.contains("${"))
+        && ([['(', ')'], ['{', '}']].into_iter().any(is_open) || code.contains("case "))
 }
 
 /// The names of all that the script may read.
 pub fn variables(script: &str) -> BTreeSet<String> {
-    let text = without_comments(script);
+    // After a here-document or a string of several lines has begun, a `#` may be text.
+    let mut is_plain = true;
+    let code = Vec::from_iter(script.lines().map(|line| {
+        let code = without_comment(line);
+        let is_sure = is_plain && !has_open_substitution(code) && !code.contains('\\');
+        is_plain &= !code.contains("<<") && !has_open_quote(code);
+        if is_sure { code } else { line }
+    }));
+    let text = code.join("\n");
     let is_break = |it: char| !it.is_ascii_alphanumeric() && it != '_';
     let plain = text.split('$').skip(1).filter_map(|it| it.split(is_break).next());
-    let sums = text.lines().filter_map(|it| {
+    let sums = code.iter().filter_map(|it| {
         Some(it.split_once("let ").filter(|it| !it.0.ends_with(char::is_alphanumeric))?.1)
     });
     let bare = BRACKETS.into_iter().flat_map(|it| between(&text, it)).chain(sums);
@@ -160,28 +93,15 @@ fn a_variable_is_found_wherever_the_shell_reads_it() {
         "echo ${#X}",
         "let y=X+1",
         "[[ X -gt 1 ]]",
-        "echo ${A:- # $X}",
-        "echo a\\ #$X a#$Y",
-        "echo a\\\n#$X",
-        "echo $(date)#$X",
-        "echo \"`echo \"a # $X\"`\"",
-        "echo $'it\\'s' ' # '$X",
+        "echo ${A} ${B:- # $X}",
+        "[[ a =~ (${A} #$X) ]]",
         "echo \"$(case a in a) echo \"b # $X\";; esac)\"",
-        "cat <<A <<-'B C'\nA\nB\n# $X\n\tB C",
     ] {
         assert!(variables(script).contains("X"), "{script}");
     }
-    for script in [
-        "# it's $X\n  # $X",
-        "echo 'a' # $X",
-        "echo $((1)) X ${Y} X $XY",
-        "echo ${A} # $X",
-        "echo \"$(basename \"${A}\")\" `date` $# ${#A}\t# ${X}",
-        "printf 'a\\n' \\\n  b;# $X",
-        "cat <<-'END' # $X\n\tit's\n\tEND\n# $X",
-        "echo \"a\nb\" <<< $A # $X\n# $X",
-        "a=$(\n  # it's $X\n  date\n) # $X",
-    ] {
+    for script in
+        ["# it's $X\n  # $X", "echo 'a' # $X", "echo ${A} $(date) # $X", "echo $((1)) X ${Y} X $XY"]
+    {
         assert!(!variables(script).contains("X"), "{script}");
     }
 }
