@@ -6,9 +6,9 @@
 
 **Cause.** The heap tried a read twice, at once, and then called the copy corrupt. That is recorded in the journal, and frees its pages.
 
-**Fix.** Such a read is `Refusal::Unreadable`. The store keeps the copy, remembers the slots, and reads them again at each seal, save and scrub. While that fails, the copy is reported for repair, takes no delta, and is passed over by a restore, but never counts towards calling the thread lost. It is given up if it still cannot be read as a repair from a sound copy begins.
+**Fix.** Such a read is `Refusal::Unreadable`. The store keeps the copy, remembers the slots, and reads them again at each seal, save and scrub. While that fails, the copy is reported for repair, takes no delta, and is passed over by a restore, but never counts towards calling the thread lost. A repair gives it up only once the new pages are synced, or have found no room.
 
-**What it broke at first.** It was kept until the new pages were synced. An independent test showed that a disk with room for it only once was then never mended (`moves/bad-sector-on-a-tight-disk-is-never-mended.py`).
+**What it broke at first.** It was kept until the new pages were synced. An independent test showed that a disk with room for it only once was then never mended (`moves/bad-sector-on-a-tight-disk-is-never-mended.py`). Giving it up as the repair began was tried next, and another test then lost the job in 5 runs of 5, by losing the source meanwhile (`state/repair-gives-up-the-last-sound-copy.py`). That risk is now left only on such a tight disk.
 
 **Test.** `tests/cases/state/read-errors-condemn-a-checkpoint.py`, and `an_unreadable_copy_is_waited_for_only_if_there_is_no_other`.
 

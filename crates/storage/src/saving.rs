@@ -44,7 +44,7 @@ struct Written {
 
 impl Saving {
     pub(crate) fn begin(store: &Arc<Store>, key: ThreadKey, save: Save) -> Result<Self, Refusal> {
-        store.admits(key, &save)?;
+        store.admits(key, &save, false)?;
         let (mark, writer) = (store.heap.mark(), Ok(LayerWriter::new(store, BLOCK_SLOTS)));
         Ok(Self { store: store.clone(), key, save, mark, written: Vec::new(), writer, head: None })
     }
@@ -58,13 +58,18 @@ impl Saving {
         let writer = self.writer.as_mut().map_err(|refusal| refusal.clone())?;
         self.written.extend_from_slice(pages.runs());
         let addresses = pages.runs().iter().flat_map(|run| run.clone().step_by(PAGE));
-        writer.push(addresses, bytes).inspect_err(|refusal| self.writer = Err(refusal.clone()))
+        writer.push(addresses, bytes).inspect_err(|refusal| self.fail(refusal))
+    }
+
+    fn fail(&mut self, refusal: &Refusal) {
+        self.writer = Err(refusal.clone());
+        note_refusal(&self.store, self.key, &self.save, refusal);
     }
 
     /// Adds the next part of the record, ahead of the last, which [`Saving::finish`] takes.
     pub fn write_record(&mut self, part: &[u8]) -> Result<(), Refusal> {
         let head = self.head.get_or_insert_with(|| HeadWriter::new(&self.store, part.len()).into());
-        head.push(part).inspect_err(|refusal| self.writer = Err(refusal.clone()))
+        head.push(part).inspect_err(|refusal| self.fail(refusal))
     }
 
     /// `present` is every page that the thread has, whether or not it was written here.
@@ -72,21 +77,29 @@ impl Saving {
     pub fn finish(self, record: Bytes, present: PageSet, log_from: u64) -> Finished {
         let Self { store, key, save, mark, written, writer, head } = self;
         let save = Save { log_from, ..save };
-        Finished(writer.and_then(|writer| {
+        let written = writer.and_then(|writer| {
             let layers = writer.finish()?.into_iter().collect();
             let mut head = head.map_or_else(|| HeadWriter::new(&store, record.len()), |it| *it);
             head.push(&record)?;
             let head = head.finish(&present)?;
             let image = Image { head, layers, present_pages: present.bytes() / PAGE_BYTES };
             Ok(Written { key, save, mark, image, inherited: present.difference(&written.into()) })
-        }))
+        });
+        Finished(written.inspect_err(|refusal| note_refusal(&store, key, &save, refusal)))
+    }
+}
+
+/// A repair that had no room can have that of the unreadable copy when it is tried again.
+fn note_refusal(store: &Store, key: ThreadKey, save: &Save, refusal: &Refusal) {
+    if *refusal == Refusal::Full {
+        _ = store.admits(key, save, true);
     }
 }
 
 impl Written {
     /// Checks what this inherits against the checkpoint now held, and names that one.
     fn check_base(&self, store: &Arc<Store>) -> Result<Option<Stamp>, Refusal> {
-        store.admits(self.key, &self.save)?;
+        store.admits(self.key, &self.save, true)?;
         let (over, held) = match self.save.base {
             None => (None, PageSet::default()),
             Some(_) => {

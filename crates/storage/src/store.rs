@@ -176,12 +176,22 @@ impl Store {
         Ok(())
     }
 
-    /// As [`Table::admits`]. A chain that still cannot be read as its repair begins is given up, since the disk may lack room for both.
-    pub fn admits(&self, key: ThreadKey, save: &Save) -> Result<(), Refusal> {
+    /// As [`Table::admits`]. A chain that cannot be read is mended as a corrupt one is, but is given up only once
+    /// the save `needs_its_place`: it is synced, or has found no room beside it.
+    pub fn admits(
+        &self,
+        key: ThreadKey,
+        save: &Save,
+        needs_its_place: bool,
+    ) -> Result<(), Refusal> {
         let readable = self.check_readable(key);
         let mut state = self.ledger.lock();
         if readable.is_err() && state.table.is_repeated_by(key, save) {
-            return state.apply(&Change::Condemn(key).into());
+            return if needs_its_place {
+                state.apply(&Change::Condemn(key).into())
+            } else {
+                Ok(())
+            };
         }
         state.table.admits(key, save)?;
         if save.base.is_some() { readable } else { Ok(()) }

@@ -31,14 +31,14 @@ pub fn without_comment(line: &str) -> &str {
     marks.find(|it| !has_open_quote(it)).unwrap_or(line)
 }
 
-/// Whether a `#` after this code may lie in one. The patterns of a `case` have brackets that close nothing.
+/// Whether a `#` after this code may lie in one. A plain `${NAME}` is no more than `$NAME`.
 fn has_open_substitution(code: &str) -> bool {
-    let is_open = |[open, close]: [char; 2]| {
-        code.rfind(open) > code.rfind(close)
-            || code.matches(open).count() != code.matches(close).count()
+    let is_plain = |rest: &str| {
+        rest.trim_start_matches(|it: char| it.is_ascii_alphanumeric() || it == '_').starts_with('}')
     };
-    (code.contains("$(") || code.contains("${"))
-        && ([['(', ')'], ['{', '}']].into_iter().any(is_open) || code.contains("case "))
+    code.contains("$(")
+        || code.contains("${")
+            && (code.contains(['(', '`']) || !code.split("${").skip(1).all(is_plain))
 }
 
 /// The names of all that the script may read.
@@ -94,13 +94,15 @@ fn a_variable_is_found_wherever_the_shell_reads_it() {
         "let y=X+1",
         "[[ X -gt 1 ]]",
         "echo ${A} ${B:- # $X}",
+        "echo \"${A} `echo \"run #$X\"`\"",
+        "echo \"$(echo \"1) run #$X\")\"",
         "[[ a =~ (${A} #$X) ]]",
         "echo \"$(case a in a) echo \"b # $X\";; esac)\"",
     ] {
         assert!(variables(script).contains("X"), "{script}");
     }
     for script in
-        ["# it's $X\n  # $X", "echo 'a' # $X", "echo ${A} $(date) # $X", "echo $((1)) X ${Y} X $XY"]
+        ["# it's $X\n  # $X", "echo 'a' # $X", "echo ${A} ${B_1} # $X", "echo $((1)) X ${Y} X $XY"]
     {
         assert!(!variables(script).contains("X"), "{script}");
     }
