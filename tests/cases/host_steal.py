@@ -1,5 +1,7 @@
 """The host of a virtual machine can withhold CPU from cores that want to run. No scheduler can give a tenant that time."""
 import os
+import threading
+import time
 from pathlib import Path
 
 WANTED, STOLEN = (0, 1, 2, 5, 6, 7), (7,)  # Columns of /proc/stat.
@@ -21,6 +23,30 @@ class Steal:
         part = (core_s(STOLEN) - self._stolen_s) / (core_s(WANTED) - self._wanted_s)
         print(f"The host withheld {part:.1%} of the CPU.")
         return part
+
+
+class Stalls:
+    """Notes each core's steal 50 times a second, from when it is made."""
+
+    def __init__(self) -> None:
+        self._samples: list[tuple[float, list[int]]] = []
+        threading.Thread(target=self._watch, daemon=True).start()
+
+    def _watch(self) -> None:
+        names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+        while True:
+            rows = map(str.split, Path("/proc/stat").read_text().splitlines())
+            self._samples.append((time.monotonic(), [int(row[1 + STOLEN[0]]) for row in rows if row[0] in names]))
+            time.sleep(0.02)
+
+    def most_s(self, span_s: float) -> float:
+        """The most that one core lost in any span of this length, less the tick that rounding can add."""
+        samples, ticks, last = list(self._samples), 1, 0
+        for at, before in samples:
+            while last + 1 < len(samples) and samples[last][0] < at + span_s:
+                last += 1
+            ticks = max(ticks, *(now - then for now, then in zip(samples[last][1], before)))
+        return (ticks - 1) / os.sysconf("SC_CLK_TCK")
 
 
 def is_short(got: float, due: float, stolen: float) -> bool:

@@ -13,7 +13,7 @@ with Shared([0.2] * 3, {"sleepy": 1, "busy": 8, "tiny": 1}, memory="256MiB") as 
     cluster.must("undrain", "node2")
     busy = cluster.submit("busy", 2, "spin", 75, flags=["--reserve", "76MiB"])
     if not until(lambda: cluster.places(busy) == {"node2": 2}, 30):
-        cannot_tell("the busy threads did not start on one node")
+        missed("the busy threads did not start on one node")
     if CONTROL:
         cluster.submit("tiny", 3, "spin", 0)
     has_spread = until(lambda: len(cluster.places(busy).keys() - {"none"}) == 2, 120)

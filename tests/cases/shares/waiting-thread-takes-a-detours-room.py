@@ -22,7 +22,7 @@ def try_a_cluster():
         cluster.must("undrain", "node1")
         heavy = cluster.submit("heavy", 2, "spin", 75, flags=RESERVE)
         if not until(lambda: cluster.places(heavy) == {"node1": 2}, 30):
-            cannot_tell("the heavy tenant did not start on the small node")
+            missed("the heavy tenant did not start on the small node")
         for job in [] if CONTROL else waiters:
             cluster.must("resume", job)
         has_moved = until(lambda: "node0" in cluster.places(heavy), 55)
