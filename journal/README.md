@@ -492,6 +492,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A sender waited for ever behind a receiver that polled](bugs/poller-holds-its-sender-back.md)
 - [A sender waited for ever if its receiver first waited on another port](bugs/waits-through-a-receive.md)
 - [A slash after a link moved its target](bugs/slash-after-a-link-moves-its-target.md)
+- [A slow catalog made a stopping node call off all its moves](bugs/slow-controller-disk-undoes-a-drain.md)
 - [A slow checkpoint and one crash cost a cancelled job its files](bugs/slow-checkpoint-costs-a-cancel-its-files.md)
 - [A slow leader set every node's time back](bugs/queued-heartbeat-is-a-wrong-clock.md)
 - [A slow plan, or a thousand waiting jobs, stalled the leader](bugs/slow-plans-stall-the-leader.md)
@@ -823,6 +824,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [The fixes of inputs' names and of Python's modules broke seven kinds of job](bugs/first-fixes-of-shipping-broke-jobs.md)
 - [The free disk was the memory cap](bugs/free-disk-is-the-memory-cap.md)
 - [The judge of shares left out recoveries, and believed charges from any time](bugs/judges-left-time-out.md)
+- [The last node but one never finished its drain](bugs/second-last-node-never-finishes-its-drain.md)
 - [The last thread of a job waited for ever, with no word](bugs/last-thread-waits-for-anyone.md)
 - [The leader committed nothing while it read a stored file back](bugs/reading-back-stalls-the-leader.md)
 - [The leader went on serving a rotten upload](bugs/leader-serves-a-rotten-upload.md)

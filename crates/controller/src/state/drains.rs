@@ -39,7 +39,7 @@ impl State {
         } else if self.living_on(node) > 0 || self.has_copies_to_move(seat.node) {
             DrainProgress::UnderWay
         } else {
-            *must_read_back = !self.conclude_read_backs(seat.node).is_empty();
+            *must_read_back = !self.is_all_read_back(seat.node);
             if *must_read_back { DrainProgress::UnderWay } else { DrainProgress::Done }
         })
     }

@@ -76,6 +76,7 @@ impl State {
         self.directory.end_session(seat);
         self.absorb_directory();
         self.ledger.end_session(seat.session);
+        self.read_backs.remove(&seat.node);
         tracing::warn!("{} is down, with {threads} threads: {why}", self.name_of(seat.node));
         let change = self.members.end_session(self.now, seat);
         self.save_member(change);

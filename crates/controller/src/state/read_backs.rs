@@ -129,6 +129,11 @@ impl State {
         }
     }
 
+    /// For a stopping node, which asks until it has gone. What was read is kept until its session ends.
+    pub(super) fn is_all_read_back(&self, leaving: NodeId) -> bool {
+        self.unproven(leaving).is_empty()
+    }
+
     /// All on the node of which no other copy has been read back. If there is none, the next check begins afresh.
     pub fn conclude_read_backs(&mut self, leaving: NodeId) -> Vec<Data> {
         let unproven = Vec::from_iter(self.unproven(leaving).into_iter().map(|(data, _)| data));

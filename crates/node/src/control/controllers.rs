@@ -58,6 +58,11 @@ impl Controllers {
         self.silent_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
+    /// Whether the last direct call found no leader. One that is only slow to answer has not failed yet.
+    pub fn is_leaderless(&self) -> bool {
+        self.leaderless.lock().is_some()
+    }
+
     fn note_call(&self, was_answered: bool) {
         let mut since = self.silent_since.lock();
         *since = (!was_answered).then(|| since.unwrap_or_else(Instant::now));

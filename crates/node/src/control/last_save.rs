@@ -37,9 +37,13 @@ impl LastSave {
         self.is_over_with(unsaved)
     }
 
-    /// Asks for them too, and takes back the threads whose moves only a leader could begin.
+    /// Asks for them too, while no leader answers.
+    ///
+    /// A leader that still renews the lease is only slow, and will record its moves. Otherwise their threads are taken back.
     pub async fn go_on_without_leader(&mut self, node: &Node) {
-        ask(node, Session::take_back_unrecorded_moves).await;
+        if node.controllers.is_leaderless() || ask(node, |session| session.is_behind()).await {
+            ask(node, Session::take_back_unrecorded_moves).await;
+        }
         self.is_over(node).await;
     }
 
