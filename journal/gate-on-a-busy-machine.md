@@ -68,3 +68,15 @@ The suite ran once before these changes, beside builds and other tests, at a loa
 ## Past releases
 
 They were 23% of the builds' CPU. They are now kept under the user's cache folder, by commit.
+
+## A second review
+
+It tried doctored figures. With nothing taken, the judge of shares gave the old verdict in all of 200,000 draws. With 40% taken, weights of 2 and 1 can pass at 1 to 1, and so can one idle node of seven on five cores. Neither was changed.
+
+| step | risk | what was done |
+|---|---|---|
+| `queue/many-trivial-tasks` | It judged a rate and a longest decision of 50 ms by the clock. | The rate's floor falls with steal, by 45% at most, and a stall that the kernel counted as steal is deducted, up to 250 ms. It was not run under heavy steal. |
+| `shares/planted-waits-are-named` | It failed two runs of four on one crowded core. | It has four cores and a disk of its own. Its limits are unchanged. |
+| Two marked cases of `shares` | A placement that lost a race was "cannot tell". | That is now a missed trigger. |
+| `rust/cli/cluster/sharing` | A copy of its load was 7 to 9% short with 40% taken in bursts of 40 ms. | Nothing. |
+| The audit's movers | They were 39% short with 32% taken, so 40% may pass the excuse's ceiling. | Nothing. No replacement is as strict. |
