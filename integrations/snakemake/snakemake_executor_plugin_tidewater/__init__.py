@@ -93,8 +93,9 @@ class Executor(RemoteExecutor):  # type: ignore[misc]
         return f"cp -RpT {sources} {SOURCES_IN_JOB} && cd {shlex.quote(str(self.workflow.workdir_init))}"
 
     def get_job_args(self, job: Any) -> str:
-        # A job may see fewer processors, and Snakemake would lower the rule's `threads` to that.
-        return f"{super().get_job_args(job)} --cores {job.threads}"
+        # A job reads the Snakefile again, so it must have the workflow's own cores, if there are any.
+        # With "all" it may see fewer processors, and Snakemake would lower the rule's `threads` to that.
+        return f"{super().get_job_args(job)} --cores {job.threads if self.cores == 'all' else self.cores}"
 
     def additional_general_args(self) -> str:
         shared = set(self.workflow.storage_settings.shared_fs_usage) - {SharedFSUsage.PERSISTENCE, SharedFSUsage.SOURCE_CACHE}

@@ -195,11 +195,10 @@ fn send_handles(hatch: &OwnedFd, tracker: Option<&Tracker>) -> Result<()> {
     Ok(descriptors::send(hatch, &handles)?)
 }
 
-/// Only threads of a job with an image map code while they run.
+/// Threads map code while they run, from their job's image or from its user's software.
 fn start_acknowledger(files: &'static JobFiles) -> Result<()> {
-    let Some(faults) = files.inputs.image.as_ref().and(files.cache().faults()) else {
-        return Ok(());
-    };
+    let has_code = files.inputs.image.is_some() || files.inputs.view.is_some();
+    let Some(faults) = files.cache().faults().filter(|_| has_code) else { return Ok(()) };
     keep_repeating("acknowledger", || {
         faults.acknowledge_move().expect("the worker's own userfaultfd can be read");
     })
