@@ -222,15 +222,16 @@ impl Args {
     }
 }
 
-/// S3 keeps no trace of what is removed from a folder. So the user must not be told of the job until that has been listed.
+/// S3 keeps no trace of a removal, and dates an upload in parts by its beginning. So a late listing cannot show a change,
+/// and the user must not be told of the job until its inputs there have been listed.
 fn await_listing(
     client: &Client,
     launch: &Launch,
     job: &JobInfo,
     canceller: &Canceller,
 ) -> Result<()> {
-    let has_folder = launch.remote_inputs.iter().any(|it| it.bucket().is_some() && it.is_folder());
-    if job.awaits_listing && has_folder && launch.batch.after.is_empty() {
+    let reads_s3 = launch.remote_inputs.iter().any(|it| it.bucket().is_some());
+    if job.awaits_listing && reads_s3 && launch.batch.after.is_empty() {
         show::note(format_args!("waiting for the store to list the inputs of job {}", job.id));
         while !canceller.watch(job.id)? && client.job(job.id)?.awaits_listing {
             std::thread::sleep(Duration::from_millis(200));

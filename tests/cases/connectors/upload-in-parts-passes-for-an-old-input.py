@@ -1,31 +1,43 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A job that a slow store has admitted "fails if an input turns out to be newer than its submission" (STORES.md).
+"""Once `run --detach` has returned, a job reads the inputs that were there, or fails (STORES.md).
 
 S3 dates an object that was uploaded in parts by when that upload began. Here one begins before a job is submitted, and replaces the job's
-input only after `run --detach` has returned. The job succeeds on the later object. No clock is wrong. CONTROL=1 begins the upload afterwards.
+input only after `run --detach` has returned. The store is silent until the job has been admitted. CONTROL=1 begins the upload afterwards.
 
-Cause: `list` in crates/controller/src/stores/listing.rs compares `versions::changed_at`, which for S3 is `Last-Modified`, with the time of
-the submission."""
+`run` returned with the object unlisted, and the late listing went by `Last-Modified`, so the job succeeded on the later object."""
+
 import os
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
-from rig import Cluster, verdict
+from rig import Cluster, missed, until, verdict
 from s3 import Proxy, S3Server
 from store_cases import CONTROL, allowing
 
-server, answers = S3Server(), threading.Event()
+server, answers, is_replaced = S3Server(), threading.Event(), threading.Event()
 server.put("table", b"as submitted\n")
 proxy = Proxy(server)
 with allowing(Cluster(nodes=2), proxy.endpoint) as cluster:
-    proxy.on_request = lambda _: answers.wait() and None
+    proxy.on_request = lambda head: (
+        (answers if head.startswith("HEAD") else is_replaced).wait() and None
+    )
     began = time.time()
-    job = cluster.detach("--input=s3://bucket/table", "cat", "--", "table")
+    run = ThreadPoolExecutor().submit(
+        cluster.detach, "--input=s3://bucket/table", "cat", "--", "table"
+    )
+    until(lambda: cluster.listing("jobs"), 60) or missed("the job was not admitted")
+    if not wait([run], 3).done:
+        answers.set()
+    job = run.result()
     server.put("table", b"a later version\n")
     if not CONTROL:
         os.utime(server.bucket / "table", (began, began))
         server.refresh()
     answers.set()
+    is_replaced.set()
     status, read = cluster.call("wait", job)[0], cluster.call("logs", job)[1]
-verdict(status == 125 or read == "as submitted\n", f"the job gave {status} and read {read!r}")
+verdict(
+    status == 125 or read == "as submitted\n",
+    f"the job gave {status} and read {read!r}",
+)
