@@ -64,7 +64,7 @@ pub struct Connector {
 #[derive(Debug)]
 pub struct Rejection {
     pub status: StatusCode,
-    /// Such as `NoSuchBucket`, or empty.
+    /// Such as `NoSuchBucket` or `KMS.DisabledException`, or empty.
     pub code: String,
     /// By how much the reply's date differs from this machine's.
     skew_s: u64,
@@ -122,7 +122,11 @@ impl Rejection {
         Self {
             status,
             skew_s,
-            code: code.chars().take_while(char::is_ascii_alphanumeric).take(64).collect(),
+            code: code
+                .chars()
+                .take_while(|&it| it.is_ascii_alphanumeric() || it == '.')
+                .take(64)
+                .collect(),
         }
     }
 

@@ -1,12 +1,11 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A store that throttles makes a job wait, and one that refuses fails it with the store's error code (STORES.md).
 
 S3 passes on the errors of an encrypted bucket's key service with `KMS.` before their codes. For a second or two, reads get 400
 `KMS.ThrottlingException`. The job fails with 125, the code "KMS", and advice to check its credentials. CONTROL=1 leaves the prefix out.
 
-Cause: `Rejection::read` in crates/objects/src/http.rs keeps a code only up to its first character that is no letter or digit, so
-`is_temporary` never sees the word that it looks for."""
+Cause: `Rejection::read` in crates/objects/src/http.rs kept a code only up to its first character that is no letter or digit, so
+`is_temporary` never saw the word that it looks for."""
 from rig import Cluster, missed, verdict
 from s3 import Proxy, S3Server, error_reply
 from store_cases import CONTROL, allowing
