@@ -66,6 +66,8 @@ pub struct Rejection {
     pub status: StatusCode,
     /// Such as `NoSuchBucket` or `KMS.DisabledException`, or empty.
     pub code: String,
+    /// It has the id that S3 gives to each request, which a gateway's own replies lack.
+    has_request_id: bool,
     /// By how much the reply's date differs from this machine's.
     skew_s: u64,
 }
@@ -111,6 +113,7 @@ impl Rejection {
     async fn read(response: HttpResponse) -> Self {
         let (status, mut head) = (response.status(), Vec::new());
         let skew_s = skew_s(&response).unwrap_or(0);
+        let has_request_id = response.headers().contains_key("x-amz-request-id");
         let mut body = response.into_body().bytes_stream();
         while head.len() < LONGEST_ERROR_BYTES
             && let Some(Ok(bytes)) = body.next().await
@@ -121,6 +124,7 @@ impl Rejection {
         let code = head.split_once("<Code>").map_or("", |(_, rest)| rest);
         Self {
             status,
+            has_request_id,
             skew_s,
             code: code
                 .chars()
@@ -138,9 +142,20 @@ impl Rejection {
                 && self.skew_s > MOST_SKEW_S
     }
 
+    /// Only the store can say that something does not exist. A gateway gives 404 while it has no route to that.
+    fn is_a_gateways_404(&self) -> bool {
+        self.status == StatusCode::NOT_FOUND && self.code.is_empty() && !self.has_request_id
+    }
+
+    /// Whether it takes a code to tell if this is final.
+    pub fn needs_a_code(&self) -> bool {
+        self.is_a_gateways_404() || self.status == StatusCode::BAD_REQUEST && self.code.is_empty()
+    }
+
     pub fn is_temporary(&self) -> bool {
         let is_temporary = |status: u16| matches!(status, 408 | 429 | 500 | 502..600);
         is_temporary(self.status.into())
+            || self.is_a_gateways_404()
             || ["RequestTimeout", "IncompleteBody", "OperationAborted", "XAmzContentSHA256Mismatch"]
                 .contains(&&*self.code)
             || THROTTLING.iter().any(|word| self.code.contains(word))

@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A store that is down makes a job wait, and only an input that has changed fails it by name (STORES.md).
 
 While the store behind it restarts, a gateway has no route, and answers a few reads with its own plain 404. The job fails with 125, and says
 that its input has been changed or removed, which it has not. CONTROL=1 answers with 502.
 
-Cause: `explain` in crates/objects/src/s3/mod.rs takes any 404 but `NoSuchBucket` for a missing object, even one with no S3 error in its body."""
+Cause: `explain` in crates/objects/src/s3/mod.rs took any 404 but `NoSuchBucket` for a missing object, even one with no S3 error in its body."""
 from rig import Cluster, missed, verdict
 from s3 import Proxy, S3Server
 from store_cases import CONTROL, allowing, reply

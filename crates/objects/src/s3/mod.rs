@@ -11,8 +11,8 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AwsAuthorizer, AwsCredential}
 use object_store::client::{HttpRequest, HttpRequestBody, HttpService};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::{
-    Attribute, Attributes, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
-    StaticCredentialProvider, path::Path,
+    Attribute, Attributes, GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt,
+    RetryConfig, StaticCredentialProvider, path::Path,
 };
 use pages::{Entry, Page};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -83,7 +83,7 @@ impl S3Object {
 
     pub async fn list(&self, most: usize) -> Result<Vec<Object>> {
         if !self.url.is_folder() {
-            return Ok(vec![self.describe(&self.explained(self.bucket.head(&self.key).await)?)?]);
+            return Ok(vec![self.describe(&self.explained(self.head().await)?.meta)?]);
         }
         let (mut found, mut token) = (Listing::default(), None);
         let mut last_mark: Option<Object> = None;
@@ -215,12 +215,19 @@ impl S3Object {
         Ok(String::new())
     }
 
-    pub async fn look(&self) -> Result<Found> {
+    /// A reply to `HEAD` has no code. Where that matters, a `GET` is asked, whose bytes are left unread.
+    async fn head(&self) -> object_store::Result<GetResult> {
         let head = GetOptions { head: true, ..<_>::default() };
         let reply = self.bucket.get_opts(&self.key, head).await;
-        let rejection =
-            reply.as_ref().err().and_then(|it| cause_of(it).downcast_ref::<Rejection>());
-        let is_forbidden = rejection.is_some_and(|it| it.status == 403);
+        match rejection_in(&reply).is_some_and(Rejection::needs_a_code) {
+            true => self.bucket.get(&self.key).await,
+            false => reply,
+        }
+    }
+
+    pub async fn look(&self) -> Result<Found> {
+        let reply = self.head().await;
+        let is_forbidden = rejection_in(&reply).is_some_and(|it| it.status == 403);
         match self.explained(reply) {
             Ok(reply) => Ok(Found::File {
                 object: self.describe(&reply.meta)?,
@@ -380,6 +387,10 @@ fn without_folders(mut files: Vec<Object>) -> Vec<Object> {
 
 fn cause_of<'a>(error: &'a (dyn Error + 'static)) -> &'a (dyn Error + 'static) {
     std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error)
+}
+
+fn rejection_in<T>(outcome: &object_store::Result<T>) -> Option<&Rejection> {
+    cause_of(outcome.as_ref().err()?).downcast_ref()
 }
 
 fn explain(url: &Url, error: &(dyn Error + 'static)) -> StoreError {
