@@ -30,6 +30,9 @@ const THROTTLING: [&str; 7] = [
     "ThroughputExceeded",
     "BandwidthLimitExceeded",
 ];
+/// Parts of the codes that come with a status of 500 or more, where there is a status to go by.
+const OUTAGE: [&str; 6] =
+    ["Internal", "Unavailable", "Timeout", "TimedOut", "Busy", "NotInitialized"];
 
 static TLS: LazyLock<rustls::ClientConfig> = LazyLock::new(|| {
     let mut roots = rustls::RootCertStore::empty();
@@ -90,6 +93,8 @@ impl HttpService for Connector {
 }
 
 async fn exchange(request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    // Only a request without a query can be answered with an object's bytes.
+    let asks_for_a_document = request.uri().query().is_some();
     let mut response = HttpService::call(&CLIENT.with(Clone::clone), request).await?;
     if !response.status().is_success() {
         return Err(HttpError::new(HttpErrorKind::Unknown, Rejection::read(response).await));
@@ -101,12 +106,27 @@ async fn exchange(request: HttpRequest) -> Result<HttpResponse, HttpError> {
     // The library would refuse the whole reply for a header that is not ASCII, though none of use can be so.
     let plain = response.headers().iter().filter(|(_, value)| value.to_str().is_ok());
     *response.headers_mut() = plain.map(|(name, value)| (name.clone(), value.clone())).collect();
-    Ok(response.map(|body| {
+    let response = response.map(|body| {
         let body = http_body_util::Limited::new(body, LONGEST_REPLY_BYTES);
         let body = tower_http::timeout::TimeoutBody::new(LONGEST_SILENCE, body);
         let broken = |error| HttpError::new_boxed(HttpErrorKind::Interrupted, error);
         object_store::client::HttpResponseBody::new(http_body_util::BodyExt::map_err(body, broken))
-    }))
+    });
+    if !asks_for_a_document {
+        return Ok(response);
+    }
+    let (head, body) = response.into_parts();
+    let document = body.bytes().await?;
+    match Rejection::inside_a_success(&document) {
+        Some(rejection) => Err(HttpError::new(HttpErrorKind::Unknown, rejection)),
+        None => Ok(HttpResponse::from_parts(head, document.into())),
+    }
+}
+
+fn code_in(body: &[u8]) -> String {
+    let body = String::from_utf8_lossy(body);
+    let code = body.split_once("<Code>").map_or("", |(_, rest)| rest);
+    code.chars().take_while(|&it| it.is_ascii_alphanumeric() || it == '.').take(64).collect()
 }
 
 impl Rejection {
@@ -120,18 +140,28 @@ impl Rejection {
         {
             head.extend(bytes);
         }
-        let head = String::from_utf8_lossy(&head);
-        let code = head.split_once("<Code>").map_or("", |(_, rest)| rest);
-        Self {
-            status,
-            has_request_id,
-            skew_s,
-            code: code
-                .chars()
-                .take_while(|&it| it.is_ascii_alphanumeric() || it == '.')
-                .take(64)
-                .collect(),
+        Self { status, code: code_in(&head), has_request_id, skew_s }
+    }
+
+    /// S3 may send the status 200 before it knows the outcome. The code then says which status was meant.
+    fn inside_a_success(document: &[u8]) -> Option<Self> {
+        #[derive(serde::Deserialize)]
+        enum Document {
+            Error {},
         }
+        let Document::Error {} = quick_xml::de::from_reader(document).ok()?;
+        let code = code_in(document);
+        let status = match &*code {
+            _ if code.is_empty() || OUTAGE.iter().any(|word| code.contains(word)) => {
+                StatusCode::INTERNAL_SERVER_ERROR
+            }
+            "AccessDenied" => StatusCode::FORBIDDEN,
+            "NoSuchUpload" | "NoSuchKey" | "NoSuchBucket" => StatusCode::NOT_FOUND,
+            "ConditionalRequestConflict" => StatusCode::CONFLICT,
+            "PreconditionFailed" => StatusCode::PRECONDITION_FAILED,
+            _ => StatusCode::BAD_REQUEST,
+        };
+        Some(Self { status, code, has_request_id: false, skew_s: 0 })
     }
 
     /// A reply to `HEAD` has no code.
@@ -176,3 +206,23 @@ impl fmt::Display for Rejection {
 }
 
 impl std::error::Error for Rejection {}
+
+#[test]
+fn an_error_inside_a_success_is_judged_by_its_code() {
+    let judge = |code| {
+        let body =
+            format!("<?xml version=\"1.0\"?>\n  <Error><Code>{code}</Code><Message/></Error>");
+        let rejection = Rejection::inside_a_success(body.as_bytes()).unwrap();
+        (rejection.status.as_u16(), rejection.is_temporary())
+    };
+    for passing in
+        ["InternalError", "ServiceUnavailable", "SlowDown", "KMS.ThrottlingException", ""]
+    {
+        assert!(judge(passing).1, "{passing}");
+    }
+    let refusals = ["AccessDenied", "NoSuchUpload", "PreconditionFailed", "EntityTooSmall"];
+    assert_eq!(refusals.map(judge), [403, 404, 412, 400].map(|status| (status, false)));
+    for success in ["", "<ListBucketResult><Error><Code>x</Code></Error></ListBucketResult>"] {
+        assert!(Rejection::inside_a_success(success.as_bytes()).is_none());
+    }
+}

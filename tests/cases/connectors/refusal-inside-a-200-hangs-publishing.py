@@ -1,12 +1,11 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A store that refuses fails the job with status 125 and the store's error code, and that holds for publishing too (STORES.md).
 
 S3 may answer the request that completes an upload with status 200, and put the error in the body. Here that is `AccessDenied`. The job
 never ends: the request is sent again for ever, and `jobs` shows no code. CONTROL=1 sends the same error with status 403.
 
-Cause: `explain` in crates/objects/src/s3/mod.rs takes any error that is no `Rejection` for `Unavailable`, and `exchange` in
-crates/objects/src/http.rs makes a `Rejection` only of a status other than 2xx. The text is also cut at its first `<`."""
+Cause: `explain` in crates/objects/src/s3/mod.rs took any error that is no `Rejection` for `Unavailable`, and `exchange` in
+crates/objects/src/http.rs made a `Rejection` only of a status other than 2xx."""
 from listings import job_row
 from rig import Cluster, missed, until, verdict
 from s3 import Proxy, S3Server

@@ -399,7 +399,7 @@ fn explain(url: &Url, error: &(dyn Error + 'static)) -> StoreError {
         return StoreError::Refused(format!("{url}: the store's reply is too long"));
     }
     let Some(rejection) = cause.downcast_ref::<Rejection>() else {
-        // An error can also come in the body of a success, which is then quoted.
+        // The library may quote a body that it cannot read.
         let why = cause.to_string();
         let why = String::from_iter(why.chars().take_while(|&it| it != '<').take(LONGEST_CAUSE));
         return StoreError::Unavailable(format!("{url}: {why}"));
