@@ -13,7 +13,7 @@ use std::{fmt, time::Duration};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A server may be silent for this long, and for the time that the request's body takes at this speed.
-const LONGEST_SILENCE: Duration = Duration::from_secs(60);
+pub const LONGEST_SILENCE: Duration = Duration::from_secs(60);
 const SLOW_BYTES_PER_S: u64 = 64 << 10;
 const LONGEST_ERROR_BYTES: usize = 4096;
 /// More than a range, or a page of 1,000 keys that are all as long as can be, and escaped.

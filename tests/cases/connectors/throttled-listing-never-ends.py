@@ -1,13 +1,12 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A job whose store throttles waits for as long as that takes, and then goes on (STORES.md).
 
 A store lets a client make two requests in a row, and answers the next with 503 `SlowDown`, as a gateway with a small burst does. A dependent
 job's input folder has 2,100 objects, which is three pages. The job never starts, though the store answers two requests of every three.
 CONTROL=1 has 1,900 objects, which is two pages.
 
-Cause: `S3Object::list` in crates/objects/src/s3/mod.rs asks for all pages in one attempt, and keeps neither the pages nor the token when
-one is refused. Each repeat begins at the first page."""
+Cause: `S3Object::list` in crates/objects/src/s3/mod.rs asked for all pages in one attempt, and kept neither the pages nor the token when
+one was refused. Each repeat began at the first page."""
 from itertools import count
 
 from listings import job_row

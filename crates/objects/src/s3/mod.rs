@@ -3,7 +3,7 @@
 mod folders;
 mod pages;
 
-use crate::http::{Connector, Rejection};
+use crate::http::{Connector, LONGEST_SILENCE, Rejection};
 use crate::{Listing, Result};
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -20,7 +20,7 @@ use reqwest::Method;
 use reqwest::header::{CONTENT_LENGTH, IF_MATCH, IF_NONE_MATCH};
 use std::collections::BTreeSet;
 use std::error::Error;
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Instant};
 use tidewater_model::objects::{
     Displaced, Draft, Found, Object, Placed, S3Config, StoreError, Url, Writer,
 };
@@ -119,15 +119,25 @@ impl S3Object {
         Err(self.refused(&format!("its listing has more than {MOST_PAGES} pages")))
     }
 
-    /// Each of the `options` ends in `&`.
+    /// Each of the `options` ends in `&`. To give up a later page is to lose the earlier ones, so that is tried for as long as
+    /// a silent server would be waited for.
     async fn page(&self, options: &str, token: Option<&str>) -> Result<Page> {
         let encode = |text| utf8_percent_encode(text, NON_ALPHANUMERIC);
         let from = token.map_or(String::new(), |it| format!("continuation-token={}&", encode(it)));
         let (bucket, prefix) = (self.bucket_name(), encode(self.url.path()));
         let target = format!("{bucket}?{from}{options}list-type=2&prefix={prefix}");
-        Page::parse(&self.send(Method::GET, &target).await?).ok_or_else(|| {
-            StoreError::Unavailable(format!("{}: the store's reply is not a listing", self.url))
+        let attempt = || async {
+            Page::parse(&self.send(Method::GET, &target).await?).ok_or_else(|| {
+                StoreError::Unavailable(format!("{}: the store's reply is not a listing", self.url))
+            })
+        };
+        let began = Instant::now();
+        crate::retry(attempt, |why| {
+            matches!(why, StoreError::Unavailable(_))
+                && token.is_some()
+                && began.elapsed() < LONGEST_SILENCE
         })
+        .await
     }
 
     /// A request that `object_store` cannot make. It has no body.
