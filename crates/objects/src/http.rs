@@ -12,9 +12,8 @@ use std::sync::LazyLock;
 use std::{fmt, time::Duration};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A server may be silent for this long, and for the time that the request's body takes at this speed.
+/// For how long a server may be silent, besides the time that [a request's body](crate::sending) takes.
 pub const LONGEST_SILENCE: Duration = Duration::from_secs(60);
-const SLOW_BYTES_PER_S: u64 = 64 << 10;
 const LONGEST_ERROR_BYTES: usize = 4096;
 /// More than a range, or a page of 1,000 keys that are all as long as can be, and escaped.
 const LONGEST_REPLY_BYTES: usize = 8 << 20;
@@ -85,19 +84,18 @@ impl HttpConnector for Connector {
 impl HttpService for Connector {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         request.headers_mut().extend(self.condition.clone());
-        let sending =
-            Duration::from_secs(request.body().content_length() as u64 / SLOW_BYTES_PER_S);
-        let reply = tokio::time::timeout(LONGEST_SILENCE + sending, exchange(request)).await;
-        reply.map_err(|late| HttpError::new(HttpErrorKind::Timeout, late))?
+        exchange(request).await
     }
 }
 
 async fn exchange(request: HttpRequest) -> Result<HttpResponse, HttpError> {
     // Only a request without a query can be answered with an object's bytes.
     let asks_for_a_document = request.uri().query().is_some();
-    let mut response = HttpService::call(&CLIENT.with(Clone::clone), request).await?;
+    let mut response = crate::sending::send(CLIENT.with(Clone::clone), request).await?;
     if !response.status().is_success() {
-        return Err(HttpError::new(HttpErrorKind::Unknown, Rejection::read(response).await));
+        let rejection = tokio::time::timeout(LONGEST_SILENCE, Rejection::read(response)).await;
+        let rejection = rejection.map_err(|late| HttpError::new(HttpErrorKind::Timeout, late))?;
+        return Err(HttpError::new(HttpErrorKind::Unknown, rejection));
     }
     // rclone answers a request for a range with 200.
     if response.headers().contains_key(header::CONTENT_RANGE) {

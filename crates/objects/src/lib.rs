@@ -15,6 +15,7 @@
 mod folder;
 mod http;
 mod s3;
+mod sending;
 #[cfg(test)]
 mod tests;
 pub mod versions;

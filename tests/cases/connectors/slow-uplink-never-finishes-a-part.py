@@ -1,12 +1,11 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A slow store makes a job wait, and its files are then published (STORES.md). No fault. It takes over three minutes, and hardly any CPU.
+"""A slow store makes a job wait, and its files are then published (STORES.md). No fault. It takes nearly five minutes, and hardly any CPU.
 
 The way to S3 carries 4 Mbit/s, which is 4.5 minutes for this result of 128 MiB. Its 16 parts share that, and all are given up after 188 s,
 though each has moved all the time. They then begin again together, so none is ever stored. CONTROL=1 has a result of 16 MiB.
 
-Cause: `Connector::call` in crates/objects/src/http.rs gives each request a fixed time, as if it had 64 KiB/s to itself, whether or not its
-body is moving. `PARTS_AT_ONCE` in crates/controller/src/stores/lanes.rs sends 16 at once, however many have timed out."""
+Cause: `Connector::call` in crates/objects/src/http.rs gave each request a fixed time, as if it had 64 KiB/s to itself, whether or not its
+body was moving."""
 import contextlib
 import socket
 import threading
@@ -49,6 +48,7 @@ threading.Thread(target=serve, daemon=True).start()
 server.use(endpoint := f"http://127.0.0.1:{server.port + 1}")
 with allowing(Cluster(nodes=2, cpus=1), endpoint) as cluster:
     job = cluster.detach("--output=s3://bucket/out/", "--with=head", "bash", "--", "-c", f"head -c {SIZE} /dev/urandom > result")
+    until(lambda: parts, 180) or missed("no part was begun")
     repeats = lambda: len(parts) - len(set(parts))
     until(lambda: time.sleep(2) or about(cluster, job).get("ended_at") or repeats() >= 8, 360) or missed(f"{len(parts)} parts were begun")
     found = job_row(cluster, job)
