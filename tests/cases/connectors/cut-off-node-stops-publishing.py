@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 # Needs root.
 """Publishing that fails on one node is tried on others (STORES.md).
 
@@ -8,8 +7,8 @@ job's thread nor a copy of its result. The job finishes, and its large result is
 for as long as the cut lasts. CONTROL=1 makes no cut.
 
 Cause: a node that cannot get a part's chunks answers `NoChunk` (`carry_out` in crates/node/src/stores/calls.rs), which `ask_in_turn` in
-crates/controller/src/stores/client.rs takes for a success. So no other node is asked and this one is not suspected, and `publish` in
-publishing.rs gives up the whole file. Each part draws its node anew, so a file of many parts always meets that node."""
+crates/controller/src/stores/client.rs took for a success. So no other node was asked and this one was not suspected, and the whole file
+was given up. Each part draws its node anew, so a file of many parts always met that node."""
 import sys
 
 sys.path.append("tests/cases/control")

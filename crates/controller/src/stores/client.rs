@@ -106,11 +106,20 @@ impl<'a> StoreClient<'a> {
         let suspects = lane.suspects();
         nodes.sort_by_key(|node| suspects.get(node));
         let (mut refusals, mut fault, mut silence) = (Vec::new(), None, None);
-        let (mut hidden, mut unmounted) = (0, None);
+        let (mut hidden, mut unmounted, mut lacks_chunk) = (0, None, false);
         for node in nodes.into_iter().take(if is_shared { usize::MAX } else { MOST_OPINIONS }) {
             let error = match self.ask(&node, url, op).await {
                 Some(Ok(StoreReply::Found(Found::Hidden))) => {
                     hidden += 1;
+                    continue;
+                }
+                // It may be cut off from the replicas. In a shared folder the file begins again, so that one node writes it.
+                Some(Ok(StoreReply::NoChunk)) => {
+                    lane.suspect(&node);
+                    if is_shared {
+                        return Ok(StoreReply::NoChunk);
+                    }
+                    lacks_chunk = true;
                     continue;
                 }
                 Some(Ok(reply)) => {
@@ -143,6 +152,9 @@ impl<'a> StoreClient<'a> {
         }
         if silence.is_none() && hidden > usize::from(fault.is_some()) {
             return Ok(StoreReply::Found(Found::Hidden));
+        }
+        if lacks_chunk && refusals.len() < 2 {
+            return Ok(StoreReply::NoChunk);
         }
         let fault = fault.or(unmounted);
         let is_agreed = silence.is_none() && (refusals.len() > 1 || fault.is_none());
