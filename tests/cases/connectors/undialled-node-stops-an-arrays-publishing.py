@@ -1,13 +1,12 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """Publishing that fails on one node is tried on others, and jobs finish beside a node that none can dial (STORES.md; OPERATIONS.md).
 
 The credentials may read and write objects but not list them, so S3 answers 403 about a key that does not exist. One node of four has an
 address at which nothing listens. An array's task finishes, and never publishes, though the three sound nodes agree. CONTROL=1 gives
 that node its right address.
 
-Cause: `ask_in_turn` in crates/controller/src/stores/client.rs accepts neither `Hidden` nor a refusal while any node that it asked was
-silent, and `nodes_for_stores` in state/stores.rs offers every node that has a lease, even one that is known to be out of reach."""
+Cause: `ask_in_turn` in crates/controller/src/stores/client.rs accepted neither `Hidden` nor a refusal while any node that it asked was
+silent, even one that was known to be out of reach."""
 from listings import job_row
 from rig import Cluster, missed, until, verdict
 from s3 import Proxy, S3Server

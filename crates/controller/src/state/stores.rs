@@ -350,13 +350,18 @@ impl State {
         due.filter_map(|(job, work)| Some((job, stores(job, work)?, work))).collect()
     }
 
-    /// Some of those that are up, in a random order but for those that drain, which come last.
+    /// Some of those that are up, in a random order but for those that drain or cannot be reached, which come last.
     pub fn nodes_for_stores(&self) -> Vec<String> {
         let up = self.members.nodes().filter(|node| node.seat().is_some());
         let mut nodes = up.choose_multiple(&mut rand::rng(), SAMPLED_NODES);
         nodes.shuffle(&mut rand::rng());
-        nodes.sort_by_key(|node| !node.is_usable());
+        nodes.sort_by_key(|node| (self.members.is_unreachable(node.id()), !node.is_usable()));
         nodes.into_iter().map(|node| node.member().spec.contact()).collect()
+    }
+
+    /// Whether no other node can reach it.
+    pub fn is_out_of_reach(&self, name: &str) -> bool {
+        self.members.named(name).is_ok_and(|node| self.members.is_unreachable(node.id()))
     }
 
     pub fn has_one_node(&self) -> bool {

@@ -78,6 +78,10 @@ impl<'a> StoreClient<'a> {
         self.leader.decide_at_once(|state| state.nodes_for_stores())
     }
 
+    fn is_out_of_reach(&self, contact: &str) -> bool {
+        self.leader.decide_at_once(|state| state.is_out_of_reach(name_in(contact)))
+    }
+
     /// A folder that no node has mounted is left to the caller, who may find that it has moved.
     pub async fn call(&self, url: &Url, op: StoreOp) -> Result<StoreReply> {
         tidewater_objects::retry(|| self.attempt(url, &op), |why| self.tries_again(why)).await
@@ -105,7 +109,8 @@ impl<'a> StoreClient<'a> {
         let (lane, is_shared) = (self.lane(url), url.bucket().is_none());
         let suspects = lane.suspects();
         nodes.sort_by_key(|node| suspects.get(node));
-        let (mut refusals, mut fault, mut silence) = (Vec::new(), None, None);
+        let (mut refusals, mut fault, mut silence, mut out_of_reach) =
+            (Vec::new(), None, None, None);
         let (mut hidden, mut unmounted, mut lacks_chunk) = (0, None, false);
         for node in nodes.into_iter().take(if is_shared { usize::MAX } else { MOST_OPINIONS }) {
             let error = match self.ask(&node, url, op).await {
@@ -143,6 +148,8 @@ impl<'a> StoreClient<'a> {
                 None if is_shared && matches!(op, StoreOp::PutPart { .. }) => {
                     return Err(StoreError::Missing(url.clone()));
                 }
+                // Like one that is down, it has no say.
+                None if self.is_out_of_reach(&node) => out_of_reach = Some(no_answer(&node, url)),
                 None => silence = Some(no_answer(&node, url)),
                 Some(why @ StoreError::Node(_)) => fault = Some(why),
                 Some(why @ StoreError::Unmounted(_)) => unmounted = Some(why),
@@ -161,7 +168,7 @@ impl<'a> StoreClient<'a> {
         let unavailable = match fault {
             Some(unmounted @ StoreError::Unmounted(_)) => unmounted,
             Some(fault) => StoreError::Unavailable(fault.to_string()),
-            None => StoreError::Node("no node is up".into()),
+            None => out_of_reach.unwrap_or_else(|| StoreError::Node("no node is up".into())),
         };
         Err(refusals.pop().filter(|_| is_agreed).or(silence).unwrap_or(unavailable))
     }
@@ -203,9 +210,12 @@ impl<'a> StoreClient<'a> {
     }
 }
 
+fn name_in(contact: &str) -> &str {
+    contact.rsplit_once('@').map_or(contact, |(name, _)| name)
+}
+
 fn no_answer(contact: &str, url: &Url) -> StoreError {
-    let name = contact.rsplit_once('@').map_or(contact, |(name, _)| name);
-    StoreError::Node(format!("{name} has not answered about {url}"))
+    StoreError::Node(format!("{} has not answered about {url}", name_in(contact)))
 }
 
 pub fn odd_reply() -> StoreError {
