@@ -12,9 +12,8 @@ use std::sync::LazyLock;
 use std::{fmt, time::Duration};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A server may be silent for this long, and for the time that the request's body takes at this speed.
-const LONGEST_SILENCE: Duration = Duration::from_secs(60);
-const SLOW_BYTES_PER_S: u64 = 64 << 10;
+/// For how long a server may be silent, besides the time that [a request's body](crate::sending) takes.
+pub const LONGEST_SILENCE: Duration = Duration::from_secs(60);
 const LONGEST_ERROR_BYTES: usize = 4096;
 /// More than a range, or a page of 1,000 keys that are all as long as can be, and escaped.
 const LONGEST_REPLY_BYTES: usize = 8 << 20;
@@ -30,6 +29,9 @@ const THROTTLING: [&str; 7] = [
     "ThroughputExceeded",
     "BandwidthLimitExceeded",
 ];
+/// Parts of the codes that come with a status of 500 or more, where there is a status to go by.
+const OUTAGE: [&str; 6] =
+    ["Internal", "Unavailable", "Timeout", "TimedOut", "Busy", "NotInitialized"];
 
 static TLS: LazyLock<rustls::ClientConfig> = LazyLock::new(|| {
     let mut roots = rustls::RootCertStore::empty();
@@ -64,8 +66,10 @@ pub struct Connector {
 #[derive(Debug)]
 pub struct Rejection {
     pub status: StatusCode,
-    /// Such as `NoSuchBucket`, or empty.
+    /// Such as `NoSuchBucket` or `KMS.DisabledException`, or empty.
     pub code: String,
+    /// It has the id that S3 gives to each request, which a gateway's own replies lack.
+    has_request_id: bool,
     /// By how much the reply's date differs from this machine's.
     skew_s: u64,
 }
@@ -80,17 +84,18 @@ impl HttpConnector for Connector {
 impl HttpService for Connector {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         request.headers_mut().extend(self.condition.clone());
-        let sending =
-            Duration::from_secs(request.body().content_length() as u64 / SLOW_BYTES_PER_S);
-        let reply = tokio::time::timeout(LONGEST_SILENCE + sending, exchange(request)).await;
-        reply.map_err(|late| HttpError::new(HttpErrorKind::Timeout, late))?
+        exchange(request).await
     }
 }
 
 async fn exchange(request: HttpRequest) -> Result<HttpResponse, HttpError> {
-    let mut response = HttpService::call(&CLIENT.with(Clone::clone), request).await?;
+    // Only a request without a query can be answered with an object's bytes.
+    let asks_for_a_document = request.uri().query().is_some();
+    let mut response = crate::sending::send(CLIENT.with(Clone::clone), request).await?;
     if !response.status().is_success() {
-        return Err(HttpError::new(HttpErrorKind::Unknown, Rejection::read(response).await));
+        let rejection = tokio::time::timeout(LONGEST_SILENCE, Rejection::read(response)).await;
+        let rejection = rejection.map_err(|late| HttpError::new(HttpErrorKind::Timeout, late))?;
+        return Err(HttpError::new(HttpErrorKind::Unknown, rejection));
     }
     // rclone answers a request for a range with 200.
     if response.headers().contains_key(header::CONTENT_RANGE) {
@@ -99,31 +104,62 @@ async fn exchange(request: HttpRequest) -> Result<HttpResponse, HttpError> {
     // The library would refuse the whole reply for a header that is not ASCII, though none of use can be so.
     let plain = response.headers().iter().filter(|(_, value)| value.to_str().is_ok());
     *response.headers_mut() = plain.map(|(name, value)| (name.clone(), value.clone())).collect();
-    Ok(response.map(|body| {
+    let response = response.map(|body| {
         let body = http_body_util::Limited::new(body, LONGEST_REPLY_BYTES);
         let body = tower_http::timeout::TimeoutBody::new(LONGEST_SILENCE, body);
         let broken = |error| HttpError::new_boxed(HttpErrorKind::Interrupted, error);
         object_store::client::HttpResponseBody::new(http_body_util::BodyExt::map_err(body, broken))
-    }))
+    });
+    if !asks_for_a_document {
+        return Ok(response);
+    }
+    let (head, body) = response.into_parts();
+    let document = body.bytes().await?;
+    match Rejection::inside_a_success(&document) {
+        Some(rejection) => Err(HttpError::new(HttpErrorKind::Unknown, rejection)),
+        None => Ok(HttpResponse::from_parts(head, document.into())),
+    }
+}
+
+fn code_in(body: &[u8]) -> String {
+    let body = String::from_utf8_lossy(body);
+    let code = body.split_once("<Code>").map_or("", |(_, rest)| rest);
+    code.chars().take_while(|&it| it.is_ascii_alphanumeric() || it == '.').take(64).collect()
 }
 
 impl Rejection {
     async fn read(response: HttpResponse) -> Self {
         let (status, mut head) = (response.status(), Vec::new());
         let skew_s = skew_s(&response).unwrap_or(0);
+        let has_request_id = response.headers().contains_key("x-amz-request-id");
         let mut body = response.into_body().bytes_stream();
         while head.len() < LONGEST_ERROR_BYTES
             && let Some(Ok(bytes)) = body.next().await
         {
             head.extend(bytes);
         }
-        let head = String::from_utf8_lossy(&head);
-        let code = head.split_once("<Code>").map_or("", |(_, rest)| rest);
-        Self {
-            status,
-            skew_s,
-            code: code.chars().take_while(char::is_ascii_alphanumeric).take(64).collect(),
+        Self { status, code: code_in(&head), has_request_id, skew_s }
+    }
+
+    /// S3 may send the status 200 before it knows the outcome. The code then says which status was meant.
+    fn inside_a_success(document: &[u8]) -> Option<Self> {
+        #[derive(serde::Deserialize)]
+        enum Document {
+            Error {},
         }
+        let Document::Error {} = quick_xml::de::from_reader(document).ok()?;
+        let code = code_in(document);
+        let status = match &*code {
+            _ if code.is_empty() || OUTAGE.iter().any(|word| code.contains(word)) => {
+                StatusCode::INTERNAL_SERVER_ERROR
+            }
+            "AccessDenied" => StatusCode::FORBIDDEN,
+            "NoSuchUpload" | "NoSuchKey" | "NoSuchBucket" => StatusCode::NOT_FOUND,
+            "ConditionalRequestConflict" => StatusCode::CONFLICT,
+            "PreconditionFailed" => StatusCode::PRECONDITION_FAILED,
+            _ => StatusCode::BAD_REQUEST,
+        };
+        Some(Self { status, code, has_request_id: false, skew_s: 0 })
     }
 
     /// A reply to `HEAD` has no code.
@@ -134,9 +170,20 @@ impl Rejection {
                 && self.skew_s > MOST_SKEW_S
     }
 
+    /// Only the store can say that something does not exist. A gateway gives 404 while it has no route to that.
+    fn is_a_gateways_404(&self) -> bool {
+        self.status == StatusCode::NOT_FOUND && self.code.is_empty() && !self.has_request_id
+    }
+
+    /// Whether it takes a code to tell if this is final.
+    pub fn needs_a_code(&self) -> bool {
+        self.is_a_gateways_404() || self.status == StatusCode::BAD_REQUEST && self.code.is_empty()
+    }
+
     pub fn is_temporary(&self) -> bool {
         let is_temporary = |status: u16| matches!(status, 408 | 429 | 500 | 502..600);
         is_temporary(self.status.into())
+            || self.is_a_gateways_404()
             || ["RequestTimeout", "IncompleteBody", "OperationAborted", "XAmzContentSHA256Mismatch"]
                 .contains(&&*self.code)
             || THROTTLING.iter().any(|word| self.code.contains(word))
@@ -157,3 +204,23 @@ impl fmt::Display for Rejection {
 }
 
 impl std::error::Error for Rejection {}
+
+#[test]
+fn an_error_inside_a_success_is_judged_by_its_code() {
+    let judge = |code| {
+        let body =
+            format!("<?xml version=\"1.0\"?>\n  <Error><Code>{code}</Code><Message/></Error>");
+        let rejection = Rejection::inside_a_success(body.as_bytes()).unwrap();
+        (rejection.status.as_u16(), rejection.is_temporary())
+    };
+    for passing in
+        ["InternalError", "ServiceUnavailable", "SlowDown", "KMS.ThrottlingException", ""]
+    {
+        assert!(judge(passing).1, "{passing}");
+    }
+    let refusals = ["AccessDenied", "NoSuchUpload", "PreconditionFailed", "EntityTooSmall"];
+    assert_eq!(refusals.map(judge), [403, 404, 412, 400].map(|status| (status, false)));
+    for success in ["", "<ListBucketResult><Error><Code>x</Code></Error></ListBucketResult>"] {
+        assert!(Rejection::inside_a_success(success.as_bytes()).is_none());
+    }
+}

@@ -3,7 +3,7 @@
 mod folders;
 mod pages;
 
-use crate::http::{Connector, Rejection};
+use crate::http::{Connector, LONGEST_SILENCE, Rejection};
 use crate::{Listing, Result};
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -11,8 +11,8 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AwsAuthorizer, AwsCredential}
 use object_store::client::{HttpRequest, HttpRequestBody, HttpService};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::{
-    Attribute, Attributes, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
-    StaticCredentialProvider, path::Path,
+    Attribute, Attributes, GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt,
+    RetryConfig, StaticCredentialProvider, path::Path,
 };
 use pages::{Entry, Page};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -20,7 +20,7 @@ use reqwest::Method;
 use reqwest::header::{CONTENT_LENGTH, IF_MATCH, IF_NONE_MATCH};
 use std::collections::BTreeSet;
 use std::error::Error;
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Instant};
 use tidewater_model::objects::{
     Displaced, Draft, Found, Object, Placed, S3Config, StoreError, Url, Writer,
 };
@@ -83,7 +83,7 @@ impl S3Object {
 
     pub async fn list(&self, most: usize) -> Result<Vec<Object>> {
         if !self.url.is_folder() {
-            return Ok(vec![self.describe(&self.explained(self.bucket.head(&self.key).await)?)?]);
+            return Ok(vec![self.describe(&self.explained(self.head().await)?.meta)?]);
         }
         let (mut found, mut token) = (Listing::default(), None);
         let mut last_mark: Option<Object> = None;
@@ -119,15 +119,25 @@ impl S3Object {
         Err(self.refused(&format!("its listing has more than {MOST_PAGES} pages")))
     }
 
-    /// Each of the `options` ends in `&`.
+    /// Each of the `options` ends in `&`. To give up a later page is to lose the earlier ones, so that is tried for as long as
+    /// a silent server would be waited for.
     async fn page(&self, options: &str, token: Option<&str>) -> Result<Page> {
         let encode = |text| utf8_percent_encode(text, NON_ALPHANUMERIC);
         let from = token.map_or(String::new(), |it| format!("continuation-token={}&", encode(it)));
         let (bucket, prefix) = (self.bucket_name(), encode(self.url.path()));
         let target = format!("{bucket}?{from}{options}list-type=2&prefix={prefix}");
-        Page::parse(&self.send(Method::GET, &target).await?).ok_or_else(|| {
-            StoreError::Unavailable(format!("{}: the store's reply is not a listing", self.url))
+        let attempt = || async {
+            Page::parse(&self.send(Method::GET, &target).await?).ok_or_else(|| {
+                StoreError::Unavailable(format!("{}: the store's reply is not a listing", self.url))
+            })
+        };
+        let began = Instant::now();
+        crate::retry(attempt, |why| {
+            matches!(why, StoreError::Unavailable(_))
+                && token.is_some()
+                && began.elapsed() < LONGEST_SILENCE
         })
+        .await
     }
 
     /// A request that `object_store` cannot make. It has no body.
@@ -215,12 +225,19 @@ impl S3Object {
         Ok(String::new())
     }
 
-    pub async fn look(&self) -> Result<Found> {
+    /// A reply to `HEAD` has no code. Where that matters, a `GET` is asked, whose bytes are left unread.
+    async fn head(&self) -> object_store::Result<GetResult> {
         let head = GetOptions { head: true, ..<_>::default() };
         let reply = self.bucket.get_opts(&self.key, head).await;
-        let rejection =
-            reply.as_ref().err().and_then(|it| cause_of(it).downcast_ref::<Rejection>());
-        let is_forbidden = rejection.is_some_and(|it| it.status == 403);
+        match rejection_in(&reply).is_some_and(Rejection::needs_a_code) {
+            true => self.bucket.get(&self.key).await,
+            false => reply,
+        }
+    }
+
+    pub async fn look(&self) -> Result<Found> {
+        let reply = self.head().await;
+        let is_forbidden = rejection_in(&reply).is_some_and(|it| it.status == 403);
         match self.explained(reply) {
             Ok(reply) => Ok(Found::File {
                 object: self.describe(&reply.meta)?,
@@ -382,13 +399,17 @@ fn cause_of<'a>(error: &'a (dyn Error + 'static)) -> &'a (dyn Error + 'static) {
     std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error)
 }
 
+fn rejection_in<T>(outcome: &object_store::Result<T>) -> Option<&Rejection> {
+    cause_of(outcome.as_ref().err()?).downcast_ref()
+}
+
 fn explain(url: &Url, error: &(dyn Error + 'static)) -> StoreError {
     let cause = cause_of(error);
     if cause.is::<http_body_util::LengthLimitError>() {
         return StoreError::Refused(format!("{url}: the store's reply is too long"));
     }
     let Some(rejection) = cause.downcast_ref::<Rejection>() else {
-        // An error can also come in the body of a success, which is then quoted.
+        // The library may quote a body that it cannot read.
         let why = cause.to_string();
         let why = String::from_iter(why.chars().take_while(|&it| it != '<').take(LONGEST_CAUSE));
         return StoreError::Unavailable(format!("{url}: {why}"));
