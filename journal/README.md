@@ -276,6 +276,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A folder that could not be synced was published in for ever](bugs/folder-that-cannot-be-synced-stops-publishing.md)
 - [A folder that was moved to another volume stopped all publishing there](bugs/larger-volume-stops-publishing-for-a-week.md)
 - [A folder with over 64 names below it had one link](bugs/crowded-folder-has-one-link.md)
+- [A gateway's 404 passed for a removed input](bugs/gateways-404-passes-for-a-removed-input.md)
 - [A hard link to a symbolic link was a copy](bugs/hard-link-to-a-link-is-a-copy.md)
 - [A head that was replaced at a new address left a dead voter](bugs/replaced-head-leaves-a-dead-voter.md)
 - [A head took a running member's place in etcd](bugs/head-takes-anothers-place.md)
@@ -357,6 +358,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A long reason crashed the administrator's `jobs`](bugs/long-reason-crashes-the-administrators-listing.md)
 - [A loop over a pipe ran one job](bugs/loop-over-a-pipe-runs-one-job.md)
 - [A loop that started many short pthreads was refused](bugs/many-short-pthreads.md)
+- [A lost reply has an object written twice (open)](bugs/lost-reply-writes-an-object-twice.md)
 - [A lost reply turned `tenant remove` and `forget` into errors](bugs/lost-reply-becomes-an-error.md)
 - [A lost thread never got room that two small moves would have made](bugs/lost-thread-never-gets-room.md)
 - [A lost thread that had no room held up its tenant's other jobs](bugs/lost-thread-holds-up-its-tenant.md)
@@ -392,7 +394,9 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A node that had not joined deleted another's large files](bugs/unjoined-node-deletes-anothers-files.md)
 - [A node that had returned was left empty](bugs/returned-node-is-left-empty.md)
 - [A node that lacked an inner mount shortened a listing](bugs/unmounted-subfolder-shortens-a-listing.md)
+- [A node that none could dial stopped an array's publishing](bugs/undialled-node-stops-an-arrays-publishing.md)
 - [A node that the others could not reach made an allocation fail](bugs/cut-off-node-fails-an-allocation.md)
+- [A node that was cut off stopped publishing](bugs/cut-off-node-stops-publishing.md)
 - [A node with a full disk held threads for ever](bugs/full-disk-holds-threads.md)
 - [A node's certificate passed as a controller's](bugs/node-key-answers-as-controller.md)
 - [A node's reboot or drain made an allocation fail](bugs/absent-node-fails-an-allocation.md)
@@ -438,6 +442,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A receiver remembered every dropped clone of a sender](bugs/dropped-clones-pile-up.md)
 - [A receiver's crash made its sender's allocation fail](bugs/crash-leaves-mail-in-the-quota.md)
 - [A recovery needed memory that had been given to other threads](bugs/freed-memory-is-needed-again.md)
+- [A refusal inside a 200 hung publishing](bugs/refusal-inside-a-200-hangs-publishing.md)
 - [A refused abort counted as done](bugs/refused-abort-lets-a-cancelled-job-publish.md)
 - [A remote input's key was only a link](bugs/result-below-a-key-is-published-elsewhere.md)
 - [A removed job's credentials stay in the catalog's files](bugs/secrets-linger-in-the-catalog.md)
@@ -496,11 +501,13 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A slow checkpoint and one crash cost a cancelled job its files](bugs/slow-checkpoint-costs-a-cancel-its-files.md)
 - [A slow leader set every node's time back](bugs/queued-heartbeat-is-a-wrong-clock.md)
 - [A slow plan, or a thousand waiting jobs, stalled the leader](bugs/slow-plans-stall-the-leader.md)
+- [A slow uplink never finished a part](bugs/slow-uplink-never-finishes-a-part.md)
 - [A small job shared a core with a worker that could have waited](bugs/small-job-shares-a-core.md)
 - [A small result took the storage that was kept for a large one](bugs/small-result-takes-a-large-ones-reserve.md)
 - [A small, lasting job hid a deadlock](bugs/small-lasting-job-deadlocks-an-array.md)
 - [A Snakemake rule could not replace its own undeclared index](bugs/rerun-with-an-undeclared-index-fails.md)
 - [A Snakemake rule failed by a file that another was writing](bugs/rule-fails-beside-a-growing-namesake.md)
+- [A Snakemake rule saw its own `threads` as `workflow.cores`](bugs/rule-sees-its-threads-as-the-workflows-cores.md)
 - [A Snakemake rule saw part of a pattern, or of its output folder](bugs/rule-sees-part-of-a-pattern.md)
 - [A Snakemake rule that appended to an undeclared file failed](bugs/rules-append-to-one-file.md)
 - [A Snakemake rule uploaded folders that it never read](bugs/rules-ship-folders-that-they-never-read.md)
@@ -509,6 +516,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A spawn whose argument could not be encoded kept a channel open](bugs/refused-value-keeps-a-channel-open.md)
 - [A spawned child ran something other than its function](bugs/child-runs-other-code.md)
 - [A stale link stayed, with status 0](bugs/stale-link-stays-with-status-0.md)
+- [A static program hung as it ran a command or loaded a library](bugs/static-program-hangs-on-a-late-library.md)
 - [A static program was told of a signal stack that it had not](bugs/static-program-is-told-of-a-signal-stack.md)
 - [A static program's threads failed their job by passing `vm.max_map_count` together](bugs/static-threads-outgrow-their-worker.md)
 - [A steward kept up a node that could not reach the leader](bugs/cell-node-cut-from-the-leader-swallows-jobs.md)
@@ -544,6 +552,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A thread that wrote to many places passed the limit on storage](bugs/changed-chunks-pass-the-limit.md)
 - [A thread whose offer was never answered took no more checkpoints](bugs/offer-is-never-answered.md)
 - [A thread's CPU clock counted other tenants' time](bugs/cpu-clock-counts-other-tenants-time.md)
+- [A throttled listing never ended](bugs/throttled-listing-never-ends.md)
 - [A timer gave up a living thread's last lines](bugs/timer-gives-up-a-living-threads-lines.md)
 - [A touched marker was not published](bugs/touched-marker-is-not-published.md)
 - [A typed path named another input, and a walk found inputs twice](bugs/typed-path-names-another-input.md)
@@ -616,6 +625,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [An outage was owed to one tenant](bugs/an-outage-is-owed-to-one-tenant.md)
 - [An rpath in a response file made a program that crashed before `main`](bugs/rpath-in-a-response-file-crashes-the-program.md)
 - [An upgrade renamed half of an array's dot files](bugs/upgrade-renames-half-an-arrays-files.md)
+- [An upload in parts passed for an old input](bugs/upload-in-parts-passes-for-an-old-input.md)
 - [An upload that was tried again was charged for each try, and that failed its tenant's other job](bugs/retried-upload-kills-a-job.md)
 - [Another job's dead pages pinned a job to a node that could not hold its input](bugs/dead-pages-pin-a-job-to-a-full-node.md)
 - [Another tenant's replay could keep a request for memory waiting for ever](bugs/replay-holds-up-other-tenants.md)
@@ -851,6 +861,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Threads that had exited filled the cluster](bugs/exited-threads-fill-the-cluster.md)
 - [Threads with long logs were never restored](bugs/long-logs-are-never-restored.md)
 - [Threads' records can take far more of a disk than their tenant's quota](bugs/records-fill-the-disk.md)
+- [Throttling by a bucket's key service failed a job](bugs/throttled-key-service-fails-a-job.md)
 - [Throttling under status 400 failed a job](bugs/throttling-with-status-400-fails-a-job.md)
 - [`tidewater build` dropped a project's flags, and so built another program](bugs/build-drops-the-projects-flags.md)
 - [Time that a busy host takes is not made up (open)](bugs/taken-time-is-not-made-up.md)
