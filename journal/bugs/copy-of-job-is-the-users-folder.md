@@ -12,4 +12,4 @@
 
 **Cost.** `readlink /job` fails, as under 0.3.0, and `rm -r /job` removes what the working folder holds.
 
-**What it broke.** An independent test showed that `rm -rf /job` now empties the working folder, as `rm -rf /job/` already did, and that `realpath` no longer resolves `/job` to it. Both have marked cases. The fix is kept, since a script that copies `/job` and cleans up the copy is likelier than one that removes it.
+**What it broke.** An independent test showed that `rm -rf /job` now empties the working folder, as `rm -rf /job/` already did, and that `realpath` no longer resolves `/job` to it. The first has [a rule of its own](rm-of-job-removes-the-users-files.md).

@@ -668,6 +668,7 @@ impl Thread {
                 }
                 self.explain_death(&exit);
                 self.explain_refused_file();
+                self.explain_spared_files();
                 self.explain_undelivered_link();
                 self.explain_undelivered_fifos();
                 if exit.status != 0 {

@@ -117,7 +117,7 @@ impl Thread {
     }
 
     /// The path of the view's file that the node is, began as, or has replaced under the name `path`.
-    fn users_file_behind(&self, path: Option<&str>, node: &Node) -> Option<String> {
+    pub(super) fn users_file_behind(&self, path: Option<&str>, node: &Node) -> Option<String> {
         let (view, changes) = (self.view()?, &self.state.process.tree.layer.changes);
         match node {
             Node::Input(id) => view.file(*id).map(|it| it.0.into()),
@@ -151,7 +151,7 @@ impl Thread {
         self.changes().appended.remove(&file);
     }
 
-    fn base(&self, path: &str) -> Option<Base> {
+    pub(super) fn base(&self, path: &str) -> Option<Base> {
         match self.view()?.entry(path)? {
             Entry::File(version) => is_local(version).then_some(Base::File(*version)),
             Entry::Folder(attributes) => Some(Base::Folder(*attributes)),
@@ -256,6 +256,7 @@ impl Thread {
             && let Some(path) = self.state.process.tree.hidden.first().cloned()
         {
             if let None | Some(Node::Object(_)) = self.state.process.tree.made.get(&path)
+                && !self.state.process.tree.layer.job_link.spared.contains(&path)
                 && let was @ Some(_) = self.base(&path).or_else(|| self.disowned_base(&path))
             {
                 self.hand_over(&path, Change::new(was, Edit::Removed, 0, None), fx)?;

@@ -59,8 +59,9 @@ impl Thread {
             }
             return fail(libc::EISDIR);
         }
+        let start = path.0;
         let path = self.resolve_from(
-            path.0,
+            start,
             &asked,
             !has(libc::O_NOFOLLOW) && !has(libc::O_CREAT | libc::O_EXCL),
         )?;
@@ -174,7 +175,11 @@ impl Thread {
             self.note_search(&asked, true);
         }
         self.state.process.tree.last_refused.take_if(|refused| *refused == path);
+        let is_folder = matches!(node, Node::Folder(_));
         self.state.process.descriptors.install(number, node, flags & KEPT_FLAGS);
+        if is_folder {
+            self.note_opened_folder(start, &asked, number.into());
+        }
         Ok(number.into())
     }
 
@@ -303,14 +308,17 @@ impl Thread {
 
     pub(super) fn unlink(&mut self, path: PathArg, flags: i32, fx: &mut Effects) -> Outcome {
         self.check_flags(flags, libc::AT_REMOVEDIR)?;
-        let is_dot = self.read_path(path.1)?.trim_end_matches('/').rsplit('/').next() == Some(".");
+        let (given, asked) = (path, self.read_path(path.1)?);
+        let is_dot = asked.trim_end_matches('/').rsplit('/').next() == Some(".");
         let (path, tree) = (self.name_to_remove(path)?, flags & libc::AT_REMOVEDIR != 0);
         let node = self.find(&path)?;
         if matches!(node, Node::Folder(_)) == tree && !is_dot {
+            self.check_not_job_link(given)?;
             self.check_mode_above(&path)?;
             self.require_names(&path)?;
             if !tree || self.list(&path).is_empty() {
                 self.adopt(&path, fx)?;
+                self.spare_if_by_job_link((given.0, &asked), &path, &node);
             }
         }
         let is_own = self.state.process.tree.made.contains_key(&path);
@@ -632,6 +640,9 @@ impl Thread {
         let real = loop {
             let (tree, inputs) = (&self.state.process.tree, &self.program.files.inputs);
             match tree.real_path(folder, path, follows_last, inputs, (&mut folders, &mut links)) {
+                Ok(Some(real)) if self.is_job_link(&real) => {
+                    break self.view().map(|it| it.view.working_folder.clone());
+                }
                 Ok(real) => break real,
                 Err(Obstacle::Denied) => return fail(libc::EACCES),
                 Err(Obstacle::Unasked(path)) => self.require_name(&path)?,

@@ -35,6 +35,7 @@ pub struct Layer {
     pub(super) written_links: BTreeSet<(u64, i64)>,
     pub(super) order: super::stale_reads::Order,
     pub(super) tails: super::tails::Tails,
+    pub(super) job_link: super::job_link::JobLink,
     /// This worker has those listings, and the contents of the open files.
     #[serde(skip)]
     pub(super) is_known_here: bool,

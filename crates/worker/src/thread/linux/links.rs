@@ -205,8 +205,9 @@ impl Thread {
             (false, true) if keeps => return fail(libc::EEXIST),
             _ => return fail(libc::EBUSY),
         }
-        let ((from, has_slash), (to, needs_folder)) =
-            (self.resolve_name(from)?, self.resolve_name(to)?);
+        let names = (self.resolve_name(from)?, self.resolve_name(to)?);
+        [from, to].into_iter().try_for_each(|it| self.check_not_job_link(it))?;
+        let ((from, has_slash), (to, needs_folder)) = names;
         let is_folder = |node| matches!(node, Node::Folder(_));
         match (self.find(&from).map(is_folder)?, self.find(&to).map(is_folder).ok()) {
             (_, Some(_)) if keeps => fail(libc::EEXIST),

@@ -33,6 +33,7 @@ mod handlers;
 mod held_files;
 mod holes;
 mod inheriting_mutexes;
+mod job_link;
 mod kill;
 mod large_delivery;
 mod large_files;

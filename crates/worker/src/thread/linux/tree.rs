@@ -221,12 +221,6 @@ impl Tree {
             },
         };
         let real = follow_links(folder, path, follows_last, folders, link_at);
-        let real = real.map(|it| match &inputs.view {
-            Some(view) if view.is_job_link(&it) && !self.hidden.contains(&it) => {
-                view.view.working_folder.clone()
-            }
-            _ => it,
-        });
         obstacle.map_or(Ok(real), Err)
     }
 
