@@ -12,4 +12,4 @@
 
 **Cost.** `readlink /job` fails, as under 0.3.0, and `rm -r /job` removes what the working folder holds.
 
-**What it broke.** An independent test showed that `rm -rf /job` now empties the working folder, as `rm -rf /job/` already did, and that `realpath` no longer resolves `/job` to it. The first has [a rule of its own](rm-of-job-removes-the-users-files.md).
+**What it broke.** An independent test showed that `rm -rf /job` now empties the working folder, as `rm -rf /job/` already did, and that `realpath` no longer resolves `/job` to it. The first has [a rule of its own](rm-of-job-removes-the-users-files.md), and so has [the second](job-does-not-resolve-to-the-working-folder.md).

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """`/job` is another name for the working folder, so `realpath` gives one path for both, and `ln -sr` makes a link that works.
 
 Trigger: a path through `/job` is resolved. With CONTROL=1 the path is `$PWD`.
-Cause: `readlink` and `lstat` call `/job` a plain folder, while `getcwd` and `..` there are the working folder's."""
+Cause: `readlink` and `lstat` called `/job` a plain folder, while `getcwd` and `..` there were the working folder's."""
 import os
 
 from rig import SCRATCH, Cluster, verdict

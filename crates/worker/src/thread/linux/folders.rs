@@ -284,8 +284,11 @@ impl Thread {
         if capacity as i32 <= 0 && self.behaves_as(Behaviour::V2) {
             return fail(libc::EINVAL);
         }
-        let path = self.resolve(path, false)?;
+        let asked = self.read_path(path.1)?;
+        let (start, path) = (path.0, self.resolve_from(path.0, &asked, false)?);
         let target = match self.find(&path) {
+            // No other call takes it for a link, but `realpath` goes by this one.
+            _ if self.names_job_link(start, &asked) => path,
             _ if path == PROGRAM_PATH => self.executable.clone().unwrap_or(path),
             _ if let Some(target) = self.read_proc_link(&path) => target,
             Ok(Node::Link { target, .. }) => target.into(),

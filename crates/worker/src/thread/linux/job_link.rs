@@ -36,7 +36,8 @@ impl Thread {
 
     /// Whether the last part of a path that has been resolved is `/job` itself.
     pub(super) fn names_job_link(&self, folder: u64, path: &str) -> bool {
-        self.retrace(folder, path).0.is_some_and(|it| self.is_job_link(&it))
+        self.view().is_some()
+            && self.retrace(folder, path).0.is_some_and(|it| self.is_job_link(&it))
     }
 
     fn goes_by_job_link(&self, folder: u64, path: &str) -> bool {
@@ -50,8 +51,7 @@ impl Thread {
     /// As a mount point, it can be neither removed nor renamed.
     pub(super) fn check_not_job_link(&mut self, (folder, address): PathArg) -> Outcome<()> {
         let path = self.read_path(address)?;
-        let is_it =
-            self.view().is_some() && self.names_job_link(folder, path.trim_end_matches('/'));
+        let is_it = self.names_job_link(folder, path.trim_end_matches('/'));
         if is_it { fail(libc::EBUSY) } else { Ok(()) }
     }
 
