@@ -1,0 +1,15 @@
+# A second run in a remote input's folder exited with 125
+
+**How it showed.** A job wrote `ref/index`, where `ref` was a URL's folder. Its second run saved the new index beside the old one, and exited with 125.
+
+**Found by.** An independent test.
+
+**Cause.** The URL hides the user's `ref`, so the job's file began from nothing, and the first run's passed for a change of the user's.
+
+**Fix.** A job's origin names the folders that were hidden. There a file that has not changed since the submission gives up its name, and is kept as `.tidewater-NAME.before-JOB`, as in publishing.
+
+**Options.** Replacing the file loses the results of a job that picks the first free name, since it cannot see them. Showing it to the job lets `rm -r ref` remove the user's files, and puts stale ones into `ref/*`.
+
+**Cost.** Each run that writes other bytes leaves a hidden file. A link or a folder in the way still gives 125. A file's time of change is compared with the client's clock, so a file server whose clock is ahead gives 125 too.
+
+**Test.** `stores/second-run-in-a-remote-folder-fails.py`.
