@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A fetch that ends with status 0 has left the job's row somewhere in the folder.
 
 Trigger: the job published its append in its own folder, and its user has since put a longer file there. With CONTROL=1 that is shorter.
-Cause: any file that is long enough is taken to hold the append."""
+Cause: any file that is long enough was taken to hold the append."""
 import os
 
 from rig import SCRATCH, Cluster, missed, verdict
