@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A link to a `file://` input by its path arrives as a link. One to the file beside it, which the job could not read, does not."""
 import os
 

@@ -110,7 +110,10 @@ impl Snapshot {
             let inputs =
                 Vec::from_iter(launch.inputs.iter().filter(|it| !launch.is_stdin(it)).cloned());
             let outside = real(&[&inputs[..], &launch.images].concat()).into_iter();
-            let outside = outside.filter(|it| !it.starts_with(here));
+            let shared = remote.iter().filter_map(|it| it.path_here(&ahead.listed));
+            let outside = outside
+                .chain(shared.take(MOST_LINKED_INPUTS).map(PathBuf::from))
+                .filter(|it| !it.starts_with(here));
             let linked = ahead
                 .linked_inputs
                 .iter()

@@ -135,6 +135,14 @@ impl Names {
         }
     }
 
+    /// A shared input's path, if this machine can look there without waiting.
+    pub fn path_here(&self, listed: &BTreeSet<PathBuf>) -> Option<&Path> {
+        self.own_path.as_deref().map(Path::new).filter(|path| {
+            path.parent().is_some_and(|it| listed.contains(it))
+                && (!mounts::is_mount(path) || !mounts::hangs(path))
+        })
+    }
+
     /// The paths of the user's folders that it will hide, if it is one itself.
     pub fn covered_folders(&self, view: &View) -> Vec<String> {
         let paths = self.both().map(|it| path_of(it, &view.working_folder));
