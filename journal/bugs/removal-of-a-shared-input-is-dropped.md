@@ -10,4 +10,6 @@
 
 **Why it was undone.** An independent test broke it four ways. A job saw a link in such an input as a copy, so removing "all but the current version" deleted the user's only one (`stores/link-in-a-shared-input-costs-its-target.py`). A later job could not read a renamed input, `tar` failed on publishing's hidden files, and fetching one job's hard link failed another. The bug itself loses no file. A second attempt must keep the user's links in the view.
 
+**Meanwhile.** A thread names such a file as it exits (`stores/dropped-change-to-a-shared-input-is-told.py`). That is no fix.
+
 **Tests.** `stores/removal-of-a-shared-input-is-dropped.py`, marked. The link has [a fix of its own](link-to-a-shared-input-is-dropped.md).

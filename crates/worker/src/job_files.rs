@@ -339,6 +339,14 @@ impl Inputs {
         Some((files, files.map.offsets(nth.checked_sub(self.contents.len())?)?))
     }
 
+    /// Whether it is a shared folder's input, and has this very path there.
+    pub fn is_shared_at(&self, nth: usize, path: &str) -> bool {
+        let input =
+            || self.remote_files()?.inputs.get(self.place(nth)?.checked_sub(self.contents.len())?);
+        let url = input().map(|it| &it.object.url);
+        url.is_some_and(|it| it.bucket().is_none() && Some(it.path()) == path.strip_prefix('/'))
+    }
+
     /// The offset among the remote inputs that is mapped at `address`.
     pub fn remote_at(&self, address: u64) -> Option<(&'static RemoteFiles, u64)> {
         let (files, pages) = self.remote_mapping().filter(|(_, pages)| pages.contains(&address))?;

@@ -669,6 +669,7 @@ impl Thread {
                 self.explain_death(&exit);
                 self.explain_refused_file();
                 self.explain_spared_files();
+                self.explain_unchanged_shared_inputs();
                 self.explain_undelivered_link();
                 self.explain_undelivered_fifos();
                 if exit.status != 0 {

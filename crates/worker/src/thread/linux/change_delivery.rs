@@ -8,6 +8,7 @@ use super::signals::Disposition;
 use super::tree::{Node, Tree, delivered_name, inside};
 use super::view::is_scratch;
 use crate::thread::{Next, Outcome, Stop, Thread, ready};
+use crate::view_files::id_of;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::api::STATUS_TIDEWATER_FAILED;
@@ -243,6 +244,20 @@ impl Thread {
             }
         }
         Ok(())
+    }
+
+    /// A shared input is its user's own file, but has no version from which a change could begin.
+    pub(in crate::thread) fn explain_unchanged_shared_inputs(&mut self) {
+        let (tree, inputs) = (&self.state.process.tree, &self.program.files.inputs);
+        let is_dropped = |path: &&String| {
+            inputs.is_shared_at(id_of(path), path)
+                && tree.made.get(*path).is_none_or(|it| *it == Node::Input(id_of(path)))
+        };
+        if let Some(path) = self.view().and_then(|_| tree.hidden.iter().find(is_dropped)).cloned() {
+            self.notice_at_once("shared", || {
+                format!("{path} stays as it is, since removing, renaming or dating a file:// input, or setting its mode, does not come back; for that, give --input its path")
+            });
+        }
     }
 
     /// Must come before any name is handed over.
