@@ -6,12 +6,12 @@
 
 **Cause.** A job whose changes were partly withheld was skipped as applied, and the flag was never passed on.
 
-**Fix.** With `--overwrite`, an earlier job is tried again where it was withheld after the later one's submission. Paths that have had its change are left alone.
+**Fix.** A fetch of the later job notes the paths at which it found something in an earlier one's way. With `--overwrite`, its next fetch applies just those files again, unless they have arrived since.
 
 **Test.** `tests/cases/changes/overwrite-leaves-an-earlier-jobs-file-stale.py`.
 
-**Cost.** None.
+**Cost.** A first fetch with `--overwrite` still exits with 125 for such a file, and the second replaces it. A renamed file, a link and a file in `.git` need a fetch of the earlier job itself.
 
 **Options.** Applying all of it again would undo the user's edits of results that did arrive.
 
-**Reverted.** An independent test found that this fix destroyed an edit of a result whose fetch had noted nothing as done, as a single task's does (`overwrite-undoes-an-edit-of-a-fetched-task.py`). So the bug is open again, and its case is expected to fail.
+**What failed.** The first fix tried again every path that was not noted as done. That destroyed an edit of a result whose fetch had noted nothing, as a single task's does (`overwrite-undoes-an-edit-of-a-fetched-task.py`), and was reverted.

@@ -9,6 +9,7 @@
 //! task-INDEX TIME FOLDER  that task has been fetched there by itself
 //! superseded TIME PATH    a later job has changed it again
 //! done TIME PATH          it has had the job's change, so whatever else is there came afterwards
+//! blocked-ID TIME PATH    a fetch of that later job said that something was in this one's way there
 //! publishes TIME FOLDER   it publishes in its own working folder
 //! left CTIME PATH         a fetch has left a file there, with this time of change, or 0 if that tells nothing
 //! ```
@@ -27,6 +28,7 @@ pub(crate) const KEPT_FOR: Duration = Duration::from_secs(180 * 24 * 3600);
 const SWEEP_EVERY: u64 = 256;
 const APPLIED: &str = "applied";
 const WITHHELD: &str = "withheld";
+const BLOCKED: &str = "blocked-";
 const DONE: &str = "done";
 const TASK: &str = "task-";
 const LEFT: &str = "left";
@@ -90,6 +92,17 @@ impl FetchRecord {
     /// The paths at which the job's change must not be made a second time.
     pub fn done(&self) -> BTreeSet<&Path> {
         self.paths(DONE)
+    }
+
+    /// The paths at which a fetch of the `later` job has found this one's files blocked.
+    pub fn blocked_of(job: JobId, later: JobId) -> BTreeSet<PathBuf> {
+        let records = path_of(job).and_then(|it| fs::read(it).ok()).unwrap_or_default();
+        let kind = format!("{BLOCKED}{later}");
+        Self::parse(&records).filter(|it| it.0 == kind).map(|it| it.2.into()).collect()
+    }
+
+    pub fn note_blocked(&mut self, later: JobId, paths: &[PathBuf]) -> io::Result<()> {
+        self.add(&format!("{BLOCKED}{later}"), paths)
     }
 
     pub fn note_publishing(&mut self, folder: PathBuf) -> io::Result<()> {

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A stale file is in the way of a chain's first job. Fetching the second with `--overwrite` must replace it, and spare a result that was edited since.
 
 CONTROL=1 has one job write all.

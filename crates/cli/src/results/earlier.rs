@@ -3,6 +3,7 @@
 //! Invariant: a job's change to a path is applied after those that it saw there, and applying those again undoes none of it.
 
 use super::item::{Found, Item, Survey};
+use super::notices::Notice;
 use super::steps::Places;
 use super::{Applied, Destination, disk::Disk, real_path, repositories, roots::Roots};
 use crate::show;
@@ -29,6 +30,10 @@ pub(super) struct Ledger {
     record: Option<FetchRecord>,
     /// The folders that are left as they are.
     skipped: BTreeSet<PathBuf>,
+    /// The job whose fetch applies this one first.
+    later: Option<JobId>,
+    /// If there are any, only the files at these paths are applied, and replace what is there.
+    overwritten: BTreeSet<PathBuf>,
     /// The job changes nothing but in the folders where it is being applied.
     is_everywhere: bool,
     /// The paths at which the job replaced or removed something.
@@ -42,10 +47,15 @@ impl Ledger {
     pub fn begin(&mut self, items: &mut Vec<Item>, roots: &mut Roots, disk: &Disk) {
         self.is_everywhere = items.iter().all(|it| roots.is_original(&it.path));
         self.disown_edited(items, roots, disk);
+        let is_retry = !self.overwritten.is_empty();
+        items.retain(|it| {
+            let has_bytes = it.change.edit == Edit::Written || it.is_append();
+            !is_retry || has_bytes && self.overwritten.contains(&it.path)
+        });
         // Without it, a later job is shown this one's changes as they were delivered.
         let job = self.job.filter(|_| !roots.originals().is_empty());
         self.record = job.and_then(|job| FetchRecord::lock(job).ok());
-        let Some(record) = &self.record else { return };
+        let Some(record) = &self.record else { return items.retain(|_| !is_retry) };
         let left = job.into_iter().flat_map(|it| FetchRecord::files_of(it).into_keys());
         self.before = left.map(|it| (it.clone(), disk.found(&it))).collect();
         let (superseded, applied) = (record.superseded(), record.applied());
@@ -57,7 +67,10 @@ impl Ledger {
             repositories::top_of(path).is_some_and(has_it)
         };
         let is_done = |path: &Path| {
-            superseded.contains(path) || is_in(&self.skipped, path) || is_in_git(path)
+            superseded.contains(path)
+                || is_in(&self.skipped, path)
+                || is_in_git(path)
+                || is_retry && roots.done.contains(path)
         };
         items.retain(|it| !(roots.is_original(&it.path) && is_done(&it.path)));
         let published = record.published_in();
@@ -97,6 +110,18 @@ impl Ledger {
         move |path| is_in(&applied, path)
     }
 
+    /// These notices advise `--overwrite`, which its user will give to the later job's fetch.
+    pub fn note_blocked(&mut self, notices: &[Notice], roots: &Roots) {
+        let blocked = notices.iter().filter_map(|it| match it {
+            Notice::InTheWay { seen, .. } => Some(seen.clone()),
+            _ => None,
+        });
+        let is_plain = |it: &PathBuf| roots.is_original(it) && repositories::top_of(it).is_none();
+        if let Some((record, later)) = self.record.as_mut().zip(self.later) {
+            _ = record.note_blocked(later, &Vec::from_iter(blocked.filter(is_plain)));
+        }
+    }
+
     pub fn finish(
         &mut self,
         items: &[Item],
@@ -120,7 +145,7 @@ impl Ledger {
         let folders = if self.is_everywhere { vec!["/".into()] } else { roots.originals() };
         _ = self.record.take().map(|mut it| match self.task {
             Some(task) => it.finish_task(task, &[folders, roots.originals()].concat()),
-            None => it.finish(&folders, &done, is_any_withheld),
+            None => it.finish(&folders, &done, is_any_withheld || !self.overwritten.is_empty()),
         });
     }
 }
@@ -164,6 +189,16 @@ impl Destination {
         if !origin.earlier.is_empty() && job.state.has_ended() && job.started_at.is_some() {
             let (roots, _) = self.survey(client, job, is_own)?;
             for id in origin.earlier.iter().filter(|_| !roots.originals().is_empty()) {
+                let mut overwritten = FetchRecord::blocked_of(id.parse()?, job.id);
+                overwritten.retain(|it| self.overwrite && roots.is_original(it));
+                if !overwritten.is_empty()
+                    && let Some(origin) = client.origin(id)?
+                {
+                    let ledger =
+                        Ledger { origin, overwritten, lacks_earlier_changes, ..Ledger::default() };
+                    is_any_withheld |=
+                        self.fetch_earlier(client, id, ledger, job, &roots, is_own)?;
+                }
                 let skipped = FetchRecord::folders_of(id.parse()?, i64::MAX);
                 if roots.originals().iter().all(|it| is_in(&skipped, it)) {
                     continue;
@@ -190,11 +225,12 @@ impl Destination {
         &self,
         client: &Client,
         id: &str,
-        ledger: Ledger,
+        mut ledger: Ledger,
         later: &JobInfo,
         roots: &Roots,
         is_own: bool,
     ) -> Result<bool> {
+        ledger.later = Some(later.id);
         let (skipped, named) = (&ledger.skipped, roots.originals());
         let (job, folder) = (client.job(id)?, PathBuf::from(&ledger.origin.folder));
         if job.state != JobState::Succeeded {
@@ -216,7 +252,8 @@ impl Destination {
         let is_here = folder == real_path(self.dir())?;
         let apply_in = named.into_iter().filter(|it| *it != folder).collect();
         let output_dir = if is_here { self.output_dir.clone() } else { Some(folder) };
-        let there = Self { output_dir, apply_in, overwrite: false, partial: false };
+        let overwrite = !ledger.overwritten.is_empty();
+        let there = Self { output_dir, apply_in, overwrite, partial: false };
         let mut paths = Vec::new();
         let applied = there.fetch_noting(client, &job, ledger, is_own, &mut paths)?;
         if !paths.is_empty() {
