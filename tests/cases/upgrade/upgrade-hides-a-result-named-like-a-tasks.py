@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """In an array that 0.3.0 admitted, task 0 writes `sum` and `sum.task-1`, as it would if it kept an earlier array's name, and task 1 writes `sum`.
 All three results must be in sight, as they are with either release alone.
 
-After the upgrade task 1's file replaces task 0's, which gets a hidden name, with status 0. `ArrayNames::add` applies `looks_taken` only without
-`first_keeps_name`, and nothing else does what 0.3.0 did by marks. With CONTROL=1 the cluster restarts as 0.3.0.
+After the upgrade task 1's file replaced task 0's, which got a hidden name, with status 0. `ArrayNames::add` applied `looks_taken` only without
+`first_keeps_name`, and nothing else did what 0.3.0 did by marks. With CONTROL=1 the cluster restarts as 0.3.0.
 """
 import rig
 from rig import SCRATCH, Cluster, build, verdict

@@ -25,8 +25,8 @@ struct Holder {
 /// What one task does.
 #[derive(Clone, Default)]
 pub struct Plan {
-    /// For each of its paths.
-    pub has_suffix: Vec<bool>,
+    /// How often each of its paths gets the task's suffix.
+    pub suffixes: Vec<usize>,
     /// The files of earlier tasks that it moves to those tasks' names, by their places among their paths.
     pub moves: BTreeMap<u32, BTreeSet<usize>>,
     /// The same, for those that it wants too, but leaves where they are.
@@ -90,9 +90,23 @@ impl ArrayNames {
             let has_suffix = clashes || !self.first_keeps_name && looks_taken(key, task, &own);
             let holder = (is_file && !has_suffix).then_some(Holder { task, nth, moved_by: None });
             self.wanted.entry(key.clone()).or_insert(holder);
-            plan.has_suffix.push(has_suffix);
+            plan.suffixes.push(match has_suffix && self.first_keeps_name {
+                true => self.take_suffixed(key, task, &own),
+                false => has_suffix.into(),
+            });
         }
         self.plans.insert(task, plan);
+    }
+
+    /// Where the first task keeps any name, it may have one that looks like another's. Returns how many suffixes give a free one.
+    fn take_suffixed(&mut self, key: &str, task: u32, own: &BTreeSet<&str>) -> usize {
+        let mut names =
+            (1..).map(|count| (count, format!("{key}{}", format!(".task-{task}").repeat(count))));
+        let is_taken =
+            |it: &str| self.wanted.contains_key(it) || self.has_folder(it) || own.contains(it);
+        let (count, name) = names.find(|it| !is_taken(&it.1)).expect("only so many are taken");
+        self.wanted.insert(name, None);
+        count
     }
 
     fn has_folder(&self, key: &str) -> bool {
@@ -120,7 +134,8 @@ mod tests {
         for task in order {
             names.add(task, &all[task as usize]);
             let plan = names.plan(task).unwrap();
-            let own = plan.has_suffix.iter().enumerate().filter(|it| *it.1).map(|it| (task, it.0));
+            let own =
+                plan.suffixes.iter().enumerate().filter(|it| *it.1 > 0).map(|it| (task, it.0));
             let moved =
                 plan.moves.iter().flat_map(|(&of, all)| all.iter().map(move |&nth| (of, nth)));
             own.chain(moved).for_each(|(of, nth)| all[of as usize][nth] += &format!(".task-{of}"));

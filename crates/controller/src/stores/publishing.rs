@@ -89,15 +89,15 @@ impl Publisher<'_> {
             plan = self.plan(task, &earlier).await?;
             self.settle_clashes(&plan).await?;
         }
-        for (nth, _) in plan.has_suffix.iter().enumerate().filter(|it| *it.1) {
-            outputs[nth].add_suffix(&format!(".{}", author(task, 0)));
+        for (nth, &count) in plan.suffixes.iter().enumerate() {
+            (0..count).for_each(|_| outputs[nth].add_suffix(&format!(".{}", author(task, 0))));
         }
-        let (has_suffix, is_first, is_repeat) =
-            (&plan.has_suffix, earlier.is_empty(), before.attempts > 1);
+        let (suffixes, is_first, is_repeat) =
+            (&plan.suffixes, earlier.is_empty(), before.attempts > 1);
         let results = &EarlierResults::new(&outputs, is_first);
         let rest = outputs.iter().enumerate().skip(before.published_files);
         let rest = Vec::from_iter(rest.map(|(nth, output)| async move {
-            let has_plain_name = has_suffix.get(nth) == Some(&false) && !output.about.is_folder;
+            let has_plain_name = suffixes.get(nth) == Some(&0) && !output.about.is_folder;
             let placing = self.place(output, has_plain_name.then_some(results), is_repeat).await?;
             if has_plain_name && placing.is_ok() && self.behaviour >= Behaviour::V4 {
                 self.hide_other_name(output).await?;
