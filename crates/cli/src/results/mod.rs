@@ -206,6 +206,7 @@ impl Destination {
                 .filter(|it| !home.as_ref().is_some_and(|home| it.is_about_dot_file_of(home)))
                 .any(|it| it.withholds(&roots, is_due))
         };
+        ledger.note_blocked(&done.notices, &roots);
         ledger.finish(&items, (&roots, &applier.disk, &done.places), is_any_withheld);
         Ok(Applied { is_any_withheld })
     }
@@ -253,6 +254,13 @@ impl Destination {
         harmless
             .retain(|top| !items.iter().any(|it| it.path.starts_with(top) && is_unfinished(it)));
         let was_interrupted = items.iter().any(is_interrupted);
+        let may_displace = |it: &&mut Item| {
+            !self.overwrite
+                && !is_unfinished(it)
+                && roots.is_original(&it.path)
+                && !roots.done.contains(&it.path)
+        };
+        item::find_unseen(items.iter_mut().filter(may_displace), origin, disk);
         let mut notices = unfinished::disarm(items, is_unfinished, roots);
         let lacked_a_file = |it: &Item| broken.get(&it.file.task) == Some(&true);
         let aside =

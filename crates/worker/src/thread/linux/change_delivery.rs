@@ -8,6 +8,7 @@ use super::signals::Disposition;
 use super::tree::{Node, Tree, delivered_name, inside};
 use super::view::is_scratch;
 use crate::thread::{Next, Outcome, Stop, Thread, ready};
+use crate::view_files::id_of;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::api::STATUS_TIDEWATER_FAILED;
@@ -117,7 +118,7 @@ impl Thread {
     }
 
     /// The path of the view's file that the node is, began as, or has replaced under the name `path`.
-    fn users_file_behind(&self, path: Option<&str>, node: &Node) -> Option<String> {
+    pub(super) fn users_file_behind(&self, path: Option<&str>, node: &Node) -> Option<String> {
         let (view, changes) = (self.view()?, &self.state.process.tree.layer.changes);
         match node {
             Node::Input(id) => view.file(*id).map(|it| it.0.into()),
@@ -151,7 +152,7 @@ impl Thread {
         self.changes().appended.remove(&file);
     }
 
-    fn base(&self, path: &str) -> Option<Base> {
+    pub(super) fn base(&self, path: &str) -> Option<Base> {
         match self.view()?.entry(path)? {
             Entry::File(version) => is_local(version).then_some(Base::File(*version)),
             Entry::Folder(attributes) => Some(Base::Folder(*attributes)),
@@ -245,6 +246,20 @@ impl Thread {
         Ok(())
     }
 
+    /// A shared input is its user's own file, but has no version from which a change could begin.
+    pub(in crate::thread) fn explain_unchanged_shared_inputs(&mut self) {
+        let (tree, inputs) = (&self.state.process.tree, &self.program.files.inputs);
+        let is_dropped = |path: &&String| {
+            inputs.is_shared_at(id_of(path), path)
+                && tree.made.get(*path).is_none_or(|it| *it == Node::Input(id_of(path)))
+        };
+        if let Some(path) = self.view().and_then(|_| tree.hidden.iter().find(is_dropped)).cloned() {
+            self.notice_at_once("shared", || {
+                format!("{path} stays as it is, since removing, renaming or dating a file:// input, or setting its mode, does not come back; for that, give --input its path")
+            });
+        }
+    }
+
     /// Must come before any name is handed over.
     pub(super) fn hand_over_removals(&mut self, fx: &mut Effects) -> Outcome<()> {
         if self.view().is_some() && self.changes().only_copies.is_none() {
@@ -256,6 +271,7 @@ impl Thread {
             && let Some(path) = self.state.process.tree.hidden.first().cloned()
         {
             if let None | Some(Node::Object(_)) = self.state.process.tree.made.get(&path)
+                && !self.state.process.tree.layer.job_link.spared.contains(&path)
                 && let was @ Some(_) = self.base(&path).or_else(|| self.disowned_base(&path))
             {
                 self.hand_over(&path, Change::new(was, Edit::Removed, 0, None), fx)?;
