@@ -180,6 +180,8 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [`--overwrite` redirects a link to an input](bugs/overwrite-redirects-a-link-to-an-input.md)
 - [`--time` counted waits for the cluster](bugs/time-limit-counts-a-silent-node.md)
 - [`--time` counted work that a crash had undone](bugs/time-limit-counts-redone-work.md)
+- [`realpath` did not resolve `/job`](bugs/job-does-not-resolve-to-the-working-folder.md)
+- [`rm -rf /job` emptied the user's folder](bugs/rm-of-job-removes-the-users-files.md)
 - [A `-ffast-math` program's answer depended on where it ran](bugs/fast-math-depends-on-placement.md)
 - [0.3.0's fetch dropped results in silence](bugs/older-fetch-drops-results-in-silence.md)
 - [`--overwrite` left an earlier job's file stale](bugs/overwrite-leaves-an-earlier-jobs-file-stale.md)
@@ -255,6 +257,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A failing script lost the end of its log](bugs/failing-script-loses-its-log.md)
 - [A false exit held up every tenant's quota, and blocked a drain](bugs/false-exit.md)
 - [A fault's frame lacked its cause](bugs/fault-frame-lacks-its-cause.md)
+- [A fetch passed over a published append that had been replaced](bugs/fetch-passes-over-a-replaced-published-append.md)
 - [A fetch repeated a published append](bugs/fetch-repeats-a-published-append.md)
 - [A fetched link could lead anywhere](bugs/fetched-link-sends-a-private-file.md)
 - [A fetched link replaced its own target](bugs/fetched-link-destroys-its-own-target.md)
@@ -345,6 +348,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A link that was closed at one end swallowed a job's mail](bugs/half-closed-link-swallows-mail.md)
 - [A link through a link read another task's result](bugs/link-through-a-link-gives-another-tasks-file.md)
 - [A link to a folder led to another task's file, or to only part of the folder](bugs/tasks-link-leads-to-another-tasks-file.md)
+- [A link to a shared input was left out](bugs/link-to-a-shared-input-is-dropped.md)
 - [A link's memory was freed under a worker that was stopped](bugs/link-is-freed-under-a-worker.md)
 - [A listing in JSON printed a tenant's control characters](bugs/json-listing-prints-a-tenants-escapes.md)
 - [A listing returned files that were made during it](bugs/listing-returns-files-made-during-it.md)
@@ -486,6 +490,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A second crash restored older files](bugs/second-crash-restores-older-files.md)
 - [A second delivery cut a file short](bugs/second-delivery-cuts-a-file-short.md)
 - [A second drain waited for a cut that could never be taken](bugs/second-drain-waits-for-ever.md)
+- [A second run in a remote input's folder exited with 125](bugs/second-run-in-a-remote-folder-fails.md)
 - [A second shared view of a file went stale](bugs/second-view-is-stale.md)
 - [A send from a thread-local's destructor aborted the job](bugs/request-from-a-thread-local-aborts.md)
 - [A send that counted on buffering hung behind a rank that polled](bugs/mpi-send-behind-a-poll.md)
@@ -572,6 +577,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A worker that was slow to answer held up other tenants' restores and moves](bugs/stalled-worker-holds-up-others.md)
 - [A worker was killed for the page tables of its mapped inputs](bugs/vast-inputs-kill-their-worker.md)
 - [A workflow with a `workdir` lacked its config](bugs/workflow-with-a-workdir-lacks-its-config.md)
+- [A writable file in a read-only folder was never fetched](bugs/writable-file-in-a-read-only-folder-is-never-fetched.md)
 - [Adding a node made a small tenant's spawns fail](bugs/added-node-refuses-spawns.md)
 - [After a change of leader, a node whose clock was in doubt held up every job's success](bugs/doubted-clock-holds-up-success.md)
 - [After a change of leader, one lost thread held back all of its tenant's quota](bugs/new-leader-holds-back-a-quota.md)
@@ -593,6 +599,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [An append to a remote input lost another job's line](bugs/append-to-a-remote-input-loses-anothers-line.md)
 - [An array of tasks that wait was starved](bugs/array-of-tasks-that-wait-is-starved.md)
 - [An array that spanned the upgrade gave its dot files two kinds of name](bugs/upgrade-renames-half-an-arrays-dot-files.md)
+- [An array that spanned the upgrade hid a result that was named like a task's](bugs/upgrade-hides-a-result-named-like-a-tasks.md)
 - [An array that spanned the upgrade hid another task's result](bugs/upgrade-hides-another-tasks-result.md)
 - [An array whose tasks had all succeeded showed as cancelled](bugs/array-whose-tasks-all-succeeded-is-cancelled.md)
 - [An array's arguments filled the leader's memory](bugs/tasks-arguments-fill-the-leaders-memory.md)
