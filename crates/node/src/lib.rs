@@ -89,6 +89,7 @@ struct Node {
     unsaved_use: parking_lot::Mutex<tidewater_scheduler::UnsavedUse>,
     tenants: Arc<cpu::tenants::Tenants>,
     writers: access::Writers,
+    late_answers: replicas::late_answers::LateAnswers,
     disk: Arc<disk_watch::DiskWatch>,
     /// As of the last [probe](disk_probe).
     disk_space: parking_lot::Mutex<Option<tidewater_protocol::wire::control::DiskSpace>>,
@@ -175,6 +176,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         unsaved_use: Default::default(),
         tenants,
         writers: Default::default(),
+        late_answers: Default::default(),
         log_room: log_room::LogRoom::new(args.declared_memory_bytes()),
         spec,
         declared_memory_bytes: args.declared_memory_bytes(),

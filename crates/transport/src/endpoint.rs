@@ -111,6 +111,16 @@ impl Endpoint {
         decode(&reply.map_err(|_| Error::TimedOut { to: to.into(), timeout })??)
     }
 
+    /// As [`Endpoint::call`], with no timeout. The request is queued now, and the answer can outlive it.
+    pub fn begin_call<M: Serialize, R: DeserializeOwned>(
+        &self,
+        to: &str,
+        request: &M,
+    ) -> Result<impl Future<Output = Result<R, Error>> + use<M, R>, Error> {
+        let reply = self.0.pool.call(to, request)?;
+        Ok(async move { decode(&reply.await?) })
+    }
+
     /// Makes a connection for two workers. The one at this end must be the first to write on it.
     pub async fn invite(&self, to: &str, invitation: Invitation) -> io::Result<DirectLink> {
         let (to, own, meter) = (to.to_owned(), self.0.credentials.clone(), self.0.meter.clone());

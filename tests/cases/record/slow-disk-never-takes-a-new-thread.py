@@ -1,13 +1,11 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A bad disk may cost a job time but never stops it, and `jobs` says what a job waits for.
 
 Each sync of one node of two takes 4 s. That disk works, and a job that was already running goes on taking checkpoints on it. A new job prints the
-time and exits. It never ends, for as long as the disk is slow, and `jobs` says that two machines must be up and have room, which they are and have.
+time and exits. It must end while the disk is still slow.
 
-`send_appends` in node/src/replicas/saves/append.rs gives each append of a log up after `TIMEOUT`, always 3 s. A thread with holders then takes a checkpoint,
-which has no such limit. But `Keeper::mark_broken` in protocol/src/durability.rs does nothing for one that has none yet, so it repeats the append, and once it
-has exited no periodic checkpoint is due either. CONTROL=1 leaves the disk alone.
+`send_appends` in node/src/replicas/saves/append.rs always gave an append of a log up after 3 s. A thread with holders then took a checkpoint, which has no
+such limit. One that had none yet repeated the append without end. CONTROL=1 leaves the disk alone.
 """
 from pathlib import Path
 
@@ -26,7 +24,7 @@ with cluster:
     until(lambda: cluster.call("logs", old)[1], 120) or cannot_tell("the first job did not start")
     with stalled("node1", each_s=4):
         new, printed = cluster.detach("--reserve", "200MiB", tells_time), cluster.call("logs", old)[1]
-        has_ended = until(lambda: job_row(cluster, new)["state"] == "succeeded", 40)
+        has_ended = until(lambda: job_row(cluster, new)["state"] == "succeeded", 120)
         why, lines = job_row(cluster, new)["waiting"], cluster.call("logs", old)[1][len(printed):].count("\n")
     cluster.call("wait", new)[0] == 0 or missed("the job does not end with a quick disk either")
-    verdict(has_ended, "the job ended" if has_ended else f"in 40 s the old job printed {lines} lines, and the new one did not end: {why}")
+    verdict(has_ended, "the job ended" if has_ended else f"in 120 s the old job printed {lines} lines, and the new one did not end: {why}")

@@ -2,7 +2,7 @@
 //!
 //! | role | modules |
 //! |---|---|
-//! | the thread's owner | [`saves`] writes them, [`restore`] reads them back; [`job_recovery`] is for jobs that recover as a whole |
+//! | the thread's owner | [`saves`] writes them, [`restore`] reads them back, and both heed [`late_answers`]; [`job_recovery`] is for jobs that recover as a whole |
 //! | the node that keeps a copy | [`holder`], [`access`], [`tending`] |
 //! | its disk | [`disk_watch`], [`disk_probe`] |
 
@@ -11,6 +11,7 @@ pub mod disk_probe;
 pub mod disk_watch;
 pub mod holder;
 pub mod job_recovery;
+pub mod late_answers;
 pub mod restore;
 pub mod saves;
 pub mod serve;

@@ -5,7 +5,7 @@
 
 use super::{Addresses, Footprint, Patient};
 use crate::Node;
-use crate::replicas::{holder, serve};
+use crate::replicas::{holder, late_answers, serve};
 use crate::session::Session;
 use crate::transfers::buffers::chunk_buffer;
 use crate::transfers::errand::{CHUNK_BYTES, CalledOff, huge_spans};
@@ -15,7 +15,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tidewater_model::{NodeId, PageSet, ThreadKey};
 use tidewater_protocol::chain::{Refusal, Stamp, Summary};
 use tidewater_protocol::durability::History;
@@ -28,7 +28,7 @@ use tidewater_storage::Checkpoint;
 use tidewater_transport::Flow;
 use tokio::task::spawn_blocking;
 
-/// The answer is small. What may be large comes by bulk stream, which has no deadline.
+/// The answer is small. What may be large comes by bulk stream, which has no deadline. A slow disk has longer.
 const SEAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The batch's threads all have the same holders. Any that is not restored is tried again later.
@@ -73,7 +73,9 @@ pub(super) async fn consult(
         let (keys, node, seen) = (keys.clone(), node.clone(), node.controllers.seen());
         let reply = match address {
             Some(address) => {
-                node.endpoint.call(&address, &Request::Seal(keys, seen), SEAL_TIMEOUT).await.ok()
+                let needed = node.late_answers.needed_by(&address, Instant::now());
+                late_answers::call(&node, &address, Request::Seal(keys, seen), SEAL_TIMEOUT, needed)
+                    .await
             }
             None => {
                 let sealer = node.clone();

@@ -5,7 +5,7 @@
 use crate::Node;
 use crate::cpu::spending::Work;
 use crate::hosting::workers::Running;
-use crate::replicas::holder;
+use crate::replicas::{holder, late_answers};
 use crate::session::Session;
 use crate::transfers::errand::Tracker;
 use futures::{FutureExt, future::join_all};
@@ -120,9 +120,12 @@ impl Session {
             let places = Vec::from_iter(holders.iter().map(|&holder| calls.add(holder, &batch)));
             (holders, batch, places)
         }));
-        let call = |(holder, appends)| {
+        let call = |(holder, appends): (Holder, Vec<(ThreadKey, Append)>)| {
             let (node, (_, address)) = (self.node.clone(), self.addresses(&[holder]).remove(0));
-            async move { send(&node, holder, address.as_deref(), appends, timeout).await }
+            // A slow disk is waited for only if the log has nowhere better to go.
+            let needed = address.as_ref().and_then(|it| node.late_answers.needed_by(it, now));
+            let needed = needed.filter(|_| !self.has_prompt_holders(appends[0].0, now));
+            async move { send(&node, holder, address.as_deref(), appends, timeout, needed).await }
         };
         let calls = Vec::from_iter(calls.all.into_iter().map(|it| call(it).map(Arc::new).shared()));
         for (holders, batch, places) in batches {
@@ -186,6 +189,7 @@ async fn send(
     address: Option<&str>,
     appends: Vec<(ThreadKey, Append)>,
     timeout: Duration,
+    needed: Option<Duration>,
 ) -> Vec<Result<(), Refusal>> {
     if planted(Bug::SkipLog) && !appends.iter().any(|(_, append)| append.since_birth) {
         return vec![Ok(()); appends.len()];
@@ -193,7 +197,8 @@ async fn send(
     let (node, seen) = (node.clone(), node.controllers.seen());
     let reply = match address {
         Some(address) => {
-            node.endpoint.call(address, &Request::Append(holder, appends, seen), timeout).await.ok()
+            let request = Request::Append(holder, appends, seen);
+            late_answers::call(&node, address, request, timeout, needed).await
         }
         None => {
             let writer = node.clone();

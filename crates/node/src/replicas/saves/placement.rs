@@ -45,6 +45,17 @@ impl Session {
             .or_else(|| choose(&|_| true))
     }
 
+    /// Whether enough nodes could hold the chain that have neither failed us nor answered late.
+    pub(super) fn has_prompt_holders(&self, key: ThreadKey, now: Instant) -> bool {
+        let is_prompt = |node| {
+            self.roster.get(node).is_some_and(|it| {
+                self.saves.shunned.get(&as_holder(it)).is_none_or(|until| *until <= now)
+                    && self.node.late_answers.needed_by(&it.spec.contact(), now).is_none()
+            })
+        };
+        self.roster.choose(key, self.seat.node, &[], None, &[], is_prompt).is_some()
+    }
+
     /// Whether a checkpoint now would take a copy off a draining node, or into another rack.
     pub(super) fn has_better_holders(&mut self, key: ThreadKey, now: Instant) -> bool {
         let thread = &self.threads[&key];
