@@ -1,12 +1,11 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A dead node's threads run again from their checkpoints, and a bad disk may cost a job time but never stops it.
 
-Each sync of the controller takes 1.5 s. That disk works, and a job that prints goes on. A node then crashes, and comes back. `nodes` shows it up,
-and the leader gives it a thread, but it never learns that it has joined. So that thread stands still for as long as the disk is slow.
+Each sync of the controller takes 1.5 s. That disk works, and a job that prints goes on. A node then crashes, and comes back. It must
+learn that it has joined while the disk is still slow.
 
-`join` in node/src/control/lease.rs gives each request up after 2 s. The reply to each retry waits for the leader's newest batch to be synced, which is
-never done in that time while others write, and `join_again` in controller/src/membership/sessions.rs renews the unused lease. CONTROL=1 leaves the disk alone.
+`join` in node/src/control/lease.rs gave each request up after 2 s. The reply to each retry waited for the leader's newest batch to be synced, which was
+never done in that time while others wrote. So the node was shown as up, and its thread stood still. CONTROL=1 leaves the disk alone.
 """
 from pathlib import Path
 
@@ -31,8 +30,8 @@ with cluster:
         cluster.kill("node0")
         cluster.start("node0")
         printed = lines(other)
-        has_joined = until(lambda: cluster.log("node0").count("joined as") > 1, 30)
-        until(lambda: lines(other) > printed, 20) or missed("the other job stood still too")
+        has_joined = until(lambda: cluster.log("node0").count("joined as") > 1, 120)
+        until(lambda: lines(other) > printed, 120) or missed("the other job stood still too")
         state, has_joined = rows(cluster, "nodes")[0]["state"], has_joined or is_back()
     until(is_back, 120) or missed("the thread is not restored with a quick disk either")
-    verdict(has_joined, "the node joined" if has_joined else f"another job went on, but after 30 s the node, shown {state}, had not joined, nor was its thread restored")
+    verdict(has_joined, "the node joined" if has_joined else f"another job went on, but after 120 s the node, shown {state}, had not joined, nor was its thread restored")

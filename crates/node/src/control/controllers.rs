@@ -206,6 +206,12 @@ impl Controllers {
         }
     }
 
+    /// Counts a call as failed that is still listened for. The next request goes to every controller.
+    pub fn note_overdue(&self) {
+        self.note_call(false);
+        *self.leader.lock() = None;
+    }
+
     /// Has the next request go to every controller, and keeps away from the steward for a while.
     pub fn doubt_all(&self, lease: Duration) {
         let steward = self.steward.borrow().clone();

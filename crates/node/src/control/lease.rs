@@ -20,6 +20,10 @@ const BUSY_INTERVAL: Duration = Duration::from_millis(250);
 
 const TRIM_INTERVAL: Duration = Duration::from_millis(500);
 
+/// A request to join is repeated this often, and each is listened for this long.
+const JOIN_AGAIN: Duration = Duration::from_secs(2);
+const JOIN_TIMEOUT: Duration = Duration::from_secs(60);
+
 /// Runs one session after another, until `stop`.
 pub async fn live(node: Arc<Node>, stop: impl Future<Output = ()>) {
     let mut stop = pin!(stop);
@@ -54,17 +58,26 @@ pub async fn live(node: Arc<Node>, stop: impl Future<Output = ()>) {
     }
 }
 
+/// The leader replies only once its disk has synced. So the first request brings the reply, however
+/// late, and the repeats keep the new lease from running out meanwhile.
 async fn join(node: &Node) -> (Seat, Duration) {
+    let mut unanswered = FuturesUnordered::new();
     for attempt in 1u64.. {
         let request = Request::Join(node.spec.clone(), node.controllers.affiliation().clone());
-        match node.controllers.ask(&request, Duration::from_secs(2)).await {
+        unanswered.push(async move { node.controllers.ask(&request, JOIN_TIMEOUT).await });
+        let reply = tokio::time::timeout(JOIN_AGAIN, unanswered.next()).await;
+        match reply.inspect_err(|_| node.controllers.note_overdue()).ok().flatten().flatten() {
             Some(Reply::Joined { seat, lease, position, included }) => {
                 node.controllers.affiliation().join(position, &included);
                 node.was_admitted.store(true, Relaxed);
                 node.joined.notify_one();
                 return (seat, lease);
             }
-            Some(Reply::Stranger { .. }) => node.leave_catalog(),
+            Some(Reply::Stranger { .. }) => {
+                // The other replies would be about the catalog that it has left.
+                unanswered.clear();
+                node.leave_catalog();
+            }
             Some(Reply::ForeignFolder(owner)) if attempt % 100 == 1 => tracing::warn!(
                 "cannot join: {} is the folder of node {owner}; give this node its own, or wait \
                  until the copies of both have been made elsewhere",
