@@ -11,9 +11,11 @@ use crate::etcd::api::{
     AddMember, ListMembers, Member, Op, PromoteMember, Range, RemoveMember, Txn,
 };
 use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 use tidewater_transport::{
@@ -27,6 +29,8 @@ pub(super) const QUORUM: &str = "tidewater/quorum";
 pub(super) const POLL: Duration = Duration::from_millis(100);
 const QUORUM_DEADLINE: Duration = Duration::from_millis(400);
 pub(super) const REQUEST_DEADLINE: Duration = Duration::from_secs(3);
+/// For each request by which a member enrols.
+const STEP_DEADLINE: Duration = Duration::from_secs(6);
 const AFTER_FAILURE: Duration = Duration::from_millis(500);
 /// A learner that cannot run leaves etcd's one place for a learner free for this long.
 const AFTER_WITHDRAWAL: Duration = Duration::from_secs(2);
@@ -186,9 +190,11 @@ impl Supervisor {
     }
 
     async fn await_admission(&self, trusted: bool) -> Admission {
-        let mut last = None;
+        let (mut last, read) = (None, Range::key(QUORUM));
+        // A read waits for the leader's disk, so this one stays open from round to round.
+        let mut first_read = pin!(self.etcd.call(&read).map(drop).fuse());
         loop {
-            match self.admission(trusted).await {
+            match self.admission(trusted, first_read.as_mut()).await {
                 Admission::Wait(why) if last.replace(why) != Some(why) => {
                     tracing::info!("not starting etcd yet: {why}");
                 }
@@ -198,13 +204,20 @@ impl Supervisor {
         }
     }
 
-    async fn admission(&self, trusted: bool) -> Admission {
+    async fn admission(&self, trusted: bool, first_read: impl Future<Output = ()>) -> Admission {
         if let Err(why) = self.check_place().await {
             sleep(POLL).await;
             return Admission::Wait(why);
         }
         // A read that is not served locally needs a quorum, which cannot include us.
-        let quorum = timeout(QUORUM_DEADLINE, self.etcd.call(&Range::key(QUORUM))).await;
+        let read = Range::key(QUORUM);
+        let quorum = timeout(QUORUM_DEADLINE, async {
+            tokio::select! {
+                () = first_read => {}
+                _ = self.etcd.call(&read) => {}
+            }
+        });
+        let quorum = quorum.await;
         let reports: Vec<Option<Report>> = match quorum {
             Ok(_) => Vec::new(),
             Err(_) => self.reports().await,
@@ -238,8 +251,7 @@ impl Supervisor {
         };
         let (cluster, learner) = match admission {
             Admission::Replace | Admission::Join { .. } => {
-                let enrolled = timeout(2 * REQUEST_DEADLINE, self.enrol_as_learner(others)).await;
-                let (peer_urls, id) = enrolled.context("the others lost their quorum")??;
+                let (peer_urls, id) = self.enrol_as_learner(others).await?;
                 (Cluster::Existing(peer_urls), Some(id))
             }
             _ => (Cluster::New, None),
@@ -403,10 +415,10 @@ impl Supervisor {
         let url = self.args.members[self.args.index].peer_url();
         // Once a write has committed without us, the others hold all that our log does. Only then
         // may we give it up, and we must before the removal: a former self would block a cold start.
-        write(others).await;
+        step(write(others)).await?;
         self.disk.begin_joining().context("cannot put the former data aside")?;
         let (former, rest): (Vec<_>, Vec<_>) =
-            members(others).await.into_iter().partition(|it| it.peer_urls.contains(&url));
+            step(members(others)).await?.into_iter().partition(|it| it.peer_urls.contains(&url));
         // If the rest leave no place for this member, it replaces one that had another address.
         let is_replaced = |member: &&Member| {
             rest.len() >= self.args.members.len()
@@ -420,10 +432,10 @@ impl Supervisor {
             );
         }
         for former in former.iter().chain(rest.iter().filter(is_replaced)) {
-            change_members(others, &RemoveMember { id: former.id }).await?;
+            step(change_members(others, &RemoveMember { id: former.id })).await??;
         }
         let request = AddMember { peer_urls: vec![url], is_learner: true };
-        let added = change_members(others, &request).await?;
+        let added = step(change_members(others, &request)).await??;
         let voters = added.members.iter().filter(|member| !member.is_learner).count();
         if let Err(error) = self.disk.make_room(voters > self.args.members.len() / 2) {
             tracing::warn!("cannot make room for etcd: {error}");
@@ -467,6 +479,11 @@ impl Supervisor {
         tracing::info!("etcd has caught up, and votes again");
         Ok(self.disk.end_joining()?)
     }
+}
+
+/// Each has its own deadline, or a slow disk would have the steps that succeeded done again and again.
+async fn step<T>(request: impl Future<Output = T>) -> Result<T> {
+    timeout(STEP_DEADLINE, request).await.context("the others lost their quorum")
 }
 
 /// etcd refuses for as long as the learner is behind.
