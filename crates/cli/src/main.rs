@@ -15,6 +15,7 @@ mod health;
 mod interrupts;
 mod jobs;
 mod listings;
+mod log;
 mod private_cluster;
 mod processes;
 mod results;
@@ -32,7 +33,6 @@ use std::{ffi::OsString, io, path::Path, sync::LazyLock};
 use tidewater_client::{Client, Config};
 use tidewater_model::api::STATUS_TIDEWATER_FAILED;
 use tidewater_mpicc::Language;
-use tracing_subscriber::EnvFilter;
 
 /// As if killed by SIGPIPE, like any other command whose reader has gone.
 const STATUS_BROKEN_PIPE: u8 = 141;
@@ -174,6 +174,7 @@ fn main() {
 
 /// Runs no library's destructor. aws-lc's aborts the process if another thread then begins its first handshake.
 fn exit(status: u8) -> ! {
+    log::flush();
     signal_hook::low_level::exit(status.into())
 }
 
@@ -237,18 +238,18 @@ impl Command {
             Self::Tenant(command) => command.run(),
             Self::Dev(args) => args.run(),
             Self::Etcd(args) => {
-                log_to_stderr();
+                log::start()?;
                 tidewater_storage::DiskBlock::require_pages(&args.dir)?;
                 tidewater_catalog::member::main(args)
             }
             Self::Doctor => doctor::run(),
             Self::Node(args) => {
-                log_to_stderr();
+                log::start()?;
                 tidewater_node::main(args)
             }
             Self::Controller(args) => {
-                log_to_stderr();
-                tidewater_controller::main(args)
+                log::start()?;
+                tidewater_controller::main(args, log::flush)
             }
             Self::Worker { .. } => tidewater_worker::main(),
             Self::Certs(args) => args.run(),
@@ -281,25 +282,6 @@ fn formats() -> &'static str {
         )
     });
     &TEXT
-}
-
-/// `TIDEWATER_LOG` sets how much, as in `debug` or `info,tidewater_node=debug`, and
-/// `TIDEWATER_LOG_FORMAT=json` makes each line an object.
-fn log_to_stderr() {
-    let filter = EnvFilter::try_from_env("TIDEWATER_LOG").unwrap_or_else(|_| "info".into());
-    let log = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_ansi(false)
-        .with_writer(|| show::LogLines(io::stderr()))
-        // Or it would panic on being unable to say that the log's disk is full.
-        .log_internal_errors(false);
-    // JSON gives a log collector each field by name. It is off because people read plain lines more
-    // easily. Turn it on where a collector reads the log. Nothing was measured, and no journal
-    // entry covers it.
-    match std::env::var("TIDEWATER_LOG_FORMAT").as_deref() {
-        Ok("json") => log.json().flatten_event(true).init(),
-        _ => log.init(),
-    }
 }
 
 fn connect() -> Result<Client> {

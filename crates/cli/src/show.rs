@@ -111,8 +111,7 @@ impl<W: io::Write> io::Write for LogLines<W> {
 pub fn note(text: impl Display) {
     // Tenants choose some of these words, such as why a job failed.
     let text = text.to_string().replace(|it: char| it.is_control() && it != '\n', "?");
-    // There is nowhere left to report a failure.
-    let _ = write_all(io::stderr().lock(), format!("tidewater: {text}\n").as_bytes());
+    crate::log::write_note(&format!("tidewater: {text}\n"));
 }
 
 pub fn or_dash(value: Option<impl Display>) -> String {

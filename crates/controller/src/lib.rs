@@ -61,8 +61,8 @@ const TRIM_EVERY: Duration = Duration::from_secs(20);
 /// Spare threads take turns at the work, so with a long wait none would end, and each keeps some memory.
 const SPARE_THREADS_KEPT: Duration = Duration::from_millis(100);
 
-/// Runs a controller until SIGINT or SIGTERM.
-pub fn main(args: Args) -> anyhow::Result<()> {
+/// Runs a controller until SIGINT or SIGTERM. It then calls `before_exit`, and ends the process.
+pub fn main(args: Args, before_exit: fn()) -> anyhow::Result<()> {
     // A task that panics may leave a decision half made. Only the catalog can be trusted then.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
@@ -78,12 +78,16 @@ pub fn main(args: Args) -> anyhow::Result<()> {
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.worker_threads(cores.clamp(2, 8)).thread_keep_alive(SPARE_THREADS_KEPT);
     let runtime = runtime.enable_all().build()?;
-    let outcome = runtime.block_on(run(args, |_| ()));
+    let outcome = runtime.block_on(run(args, |_| (), before_exit));
     runtime.shutdown_background();
     outcome
 }
 
-async fn run(args: Args, on_start: impl FnOnce(&Arc<Controller>)) -> anyhow::Result<()> {
+async fn run(
+    args: Args,
+    on_start: impl FnOnce(&Arc<Controller>),
+    before_exit: fn(),
+) -> anyhow::Result<()> {
     let credentials = Credentials::load(&args.credentials)?;
     anyhow::ensure!(
         credentials.role() == Role::Controller,
@@ -139,6 +143,7 @@ async fn run(args: Args, on_start: impl FnOnce(&Arc<Controller>)) -> anyhow::Res
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
     }
+    before_exit();
     // Returning would shut the pools down under their tasks, and one that then polls a timer panics.
     // aws-lc's destructor would abort a thread that then begins its first handshake.
     signal_hook::low_level::exit(0)

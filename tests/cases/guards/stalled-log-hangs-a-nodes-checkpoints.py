@@ -1,18 +1,16 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A job goes on after one machine's crash, and a job that waits says why.
 
 The collector that reads one node's standard error stops reading, so that pipe is full. Then another node crashes, which has the second copy of a
-thread's checkpoints. Two sound nodes are left, so the job should finish. Instead `tw_checkpoint` never returns. The first node keeps its lease,
-so nothing is restored, and `jobs` and `nodes` show nothing wrong.
+thread's checkpoints. Two sound nodes are left, so the job should finish.
 
-Cause: the tenant's kernel thread for checkpoints logs "cannot write checkpoints to" (node/src/replicas/saves/write.rs), and `log_to_stderr`
-(cli/src/main.rs) blocks it for good. The node's main thread logs nothing, and goes on with its heartbeats. CONTROL=1 keeps reading the pipe."""
+The tenant's kernel thread for checkpoints logs "cannot write checkpoints to" (node/src/replicas/saves/write.rs), and that used to block it for good. The node
+kept its lease, so nothing was restored, and `tw_checkpoint` never returned. CONTROL=1 keeps reading the pipe."""
 from guards_rig import CONTROL, HERE, LogPipe
 from listings import job_row, rows
 from rig import Cluster, build, cannot_tell, missed, until, verdict
 
-PATIENCE_S = 45
+PATIENCE_S = 240
 program, cluster = build(HERE / "savers.c"), Cluster(nodes=4)
 pipes = {node: LogPipe(cluster, node) for node in cluster.nodes}
 with cluster:

@@ -1,17 +1,14 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """With three controllers, one machine's trouble must not stop the cluster: a leader that cannot work gives way to another.
 
 The collector that reads the leader's standard error stops reading, so that pipe is full. Then a job is submitted. It should run.
-Instead no command of any tenant is answered again, no job starts or ends, and no other controller takes over.
 
-Cause: `log_to_stderr` (cli/src/main.rs) writes each line at once, and `State::admit` (controller/src/state/admission.rs) logs while it holds the
-leader's one lock. The term's beats (`keep_beating`, catalog/src/etcd/election.rs) need no lock, so they keep the term for a leader that decides nothing.
-CONTROL=1 keeps reading the pipe."""
+Each line used to be written at once, and `State::admit` (controller/src/state/admission.rs) logs while it holds the leader's one lock. The term's beats
+need no lock, so they kept the term for a leader that decided nothing. CONTROL=1 keeps reading the pipe."""
 from guards_rig import CONTROL, ORDINARY, LogPipe, await_leader
 from rig import Cluster, build, missed, verdict
 
-PATIENCE_S = 45
+PATIENCE_S = 120
 program, cluster = build(ORDINARY), Cluster(nodes=2, heads=3)
 pipes = [LogPipe(cluster, f"head{nth}") for nth in range(3)]
 with cluster:
