@@ -78,6 +78,7 @@ pub fn main(args: Args, before_exit: fn()) -> anyhow::Result<()> {
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.worker_threads(cores.clamp(2, 8)).thread_keep_alive(SPARE_THREADS_KEPT);
     let runtime = runtime.enable_all().build()?;
+    pool::outlast_refused_threads(runtime.handle());
     let outcome = runtime.block_on(run(args, |_| (), before_exit));
     runtime.shutdown_background();
     outcome

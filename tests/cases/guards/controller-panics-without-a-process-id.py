@@ -1,13 +1,11 @@
 #!/usr/bin/env python3
-# Expected to fail.
 # Needs root.
 """A tenant's jobs must not crash a controller. On a machine that has a node too, they can use up the process ids for a while.
 
-Here the controller's own limit on processes is lowered for a few seconds instead. Work may wait meanwhile, as it does on a node. But the controller
-panics and aborts as soon as it makes a plan.
+Here the controller's own limit on processes is lowered for a few seconds instead. Work may wait meanwhile, as it does on a node.
 
-Cause: `keep_planning` (controller/src/leader.rs) and others call `spawn_blocking`, which panics if the kernel refuses a thread, and spare threads are
-kept for only 100 ms. CONTROL=1 leaves the limit alone."""
+The controller used to abort as soon as it made a plan. `keep_planning` (controller/src/leader.rs) and others call `spawn_blocking`, which panics if the kernel
+refuses a thread and there is no other, and spare threads are kept for only 100 ms. CONTROL=1 leaves the limit alone."""
 import subprocess
 
 from guards_rig import CONTROL, ORDINARY
