@@ -219,6 +219,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A child's last line was lost if it had no newline](bugs/unfinished-line-is-lost.md)
 - [A cluster of one machine never checkpointed again once it had known a second](bugs/single-machine-never-again.md)
 - [A command could abort as it exited](bugs/run-aborts-as-it-exits.md)
+- [A controller crashed when it could not start a kernel thread](bugs/controller-panics-without-a-process-id.md)
 - [A controller that reached itself at a translated address counted its disk twice](bugs/translated-address-counts-a-disk-twice.md)
 - [A controller that slept for two weeks deleted every ended job as it woke](bugs/sleeping-controller-forgets-jobs.md)
 - [A controller took itself for one more controller](bugs/controller-is-its-own-peer.md)
@@ -253,6 +254,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A dependent job believed bare mount points](bugs/late-mount-fails-a-dependent-array.md)
 - [A dependent job was listed long before it started](bugs/queued-job-is-listed-before-it-starts.md)
 - [A device on standard input read as empty](bugs/device-on-standard-input.md)
+- [A disk whose syncs took over 3 s never finished a seal or a first log](bugs/slow-disk-never-finishes-a-write.md)
 - [A drain threw away a job's work if its cut was slow](bugs/drain-loses-a-slow-cut.md)
 - [A failing script lost the end of its log](bugs/failing-script-loses-its-log.md)
 - [A false exit held up every tenant's quota, and blocked a drain](bugs/false-exit.md)
@@ -370,6 +372,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A machine's faults used up a thread's 25 losses](bugs/bad-disk-fails-a-job.md)
 - [A mapped file was older than its thread's last line](bugs/mapped-file-is-older-than-its-last-line.md)
 - [A mapped sparse result passed the limit on storage](bugs/mapped-holes-count-as-storage.md)
+- [A member stopped working when nobody read its log](bugs/stalled-log-stops-a-member.md)
 - [A message that fitted nowhere cost a job its files](bugs/refused-message-costs-files.md)
 - [A message that fitted on no node had its receiver moved for ever](bugs/message-fits-nowhere.md)
 - [A message was dropped if its receiver's worker died during a move](bugs/message-lost-in-a-move.md)
@@ -455,6 +458,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A replay gave back the storage that was kept for a result](bugs/replay-returns-a-results-reserve.md)
 - [A replay that strayed went unnoticed once its receiver had ended](bugs/stray-replay-unnoticed.md)
 - [A replay's overdraft let a cheat hold more than before](bugs/overdraft-helps-a-cheat.md)
+- [A request just under a node's capacity is never refused (open)](bugs/last-bytes-of-a-node-are-never-refused.md)
 - [A request that its client had given up undid a later one](bugs/late-request-undoes-a-later-one.md)
 - [A rerun failed if its folder had been renamed](bugs/rerun-cannot-find-its-renamed-folder.md)
 - [A rerun kept a file's old time](bugs/rerun-keeps-a-files-old-time.md)
@@ -466,6 +470,8 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A restart during an upgrade spoilt the way back](bugs/early-restart-spoils-the-way-back.md)
 - [A restart fires a suspended job's alarm](bugs/restart-fires-a-suspended-jobs-alarm.md)
 - [A restarted etcd member sometimes took eight seconds to vote again](bugs/dropped-change-delays-an-etcd-member.md)
+- [A restarted etcd member stayed out while the leader's disk was slow](bugs/slow-etcd-member-keeps-a-restarted-one-out.md)
+- [A restarted node never joined while the controller's disk was slow](bugs/slow-controller-disk-keeps-a-node-out.md)
 - [A restore can fill the nodes' disks](bugs/restore-fills-the-nodes-disks.md)
 - [A restore lost the files of an array's finished tasks](bugs/restore-loses-an-arrays-finished-tasks.md)
 - [A restore skipped just the volumes that it was needed for](bugs/restore-skips-the-lost-volumes.md)
@@ -774,6 +780,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Python ran other modules than it does natively](bugs/python-ran-other-modules.md)
 - [Random sequences of calls differed from Linux](bugs/random-calls-differ.md)
 - [`rdtsc` faulted after a resume](bugs/rdtsc-faults-after-a-resume.md)
+- [Read errors on one holder let the other's old disk be believed (open)](bugs/read-errors-let-an-old-disk-be-believed.md)
 - [Reading a shared folder passed the node's memory](bugs/reading-a-shared-folder-passes-the-nodes-memory.md)
 - [Removing a job that had succeeded failed its dependent](bugs/removed-success-fails-its-dependent.md)
 - [Repairs of large files trusted a bad sector, or never ended](bugs/repairs-of-volumes-never-end.md)
