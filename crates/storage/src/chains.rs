@@ -166,10 +166,11 @@ impl Chains {
         saving::commit(self.store(), saves)
     }
 
-    /// Makes room for a save that keeps the newest checkpoint, by dropping the one that was kept before it.
-    /// Says whether there was one.
-    pub fn drop_outdated_kept(&self, key: ThreadKey, save: Save) -> bool {
+    /// Makes room for a save that keeps one of a rank's two checkpoints, by dropping the other, unless it builds on that.
+    /// Its sender has given that one up, since the save could have been accepted. Says whether there was one.
+    pub fn drop_outdated(&self, key: ThreadKey, save: Save) -> bool {
         self.store().note(Change::DropKept(key, save))
+            || self.store().note(Change::DropAttempt(key, save))
     }
 
     /// Makes room for other files on this disk, out of free slots and pages that no checkpoint needs. Says whether there were any.

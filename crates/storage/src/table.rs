@@ -84,6 +84,8 @@ pub enum Change {
     Offload(ThreadKey, Segment),
     /// Drops the kept checkpoint ahead of this save, which would keep the newest in its place.
     DropKept(ThreadKey, Save),
+    /// Goes back to the kept checkpoint ahead of this save, which would replace the newest and does not build on it.
+    DropAttempt(ThreadKey, Save),
 }
 
 impl Table {
@@ -140,6 +142,20 @@ impl Table {
                 }
                 self.keep(*key, None, None, retired);
                 Ok(())
+            }
+            Change::DropAttempt(key, save) => {
+                self.admits(*key, save)?;
+                let kept = kept_key(*key).and_then(|key| self.threads.get(&key));
+                let kept = kept.filter(|it| Some(it.chain.stamp) == save.keep);
+                let kept = kept.filter(|it| it.admits(save).is_ok()).ok_or(Refusal::Gap)?.clone();
+                self.update(*key, retired, |held| {
+                    if held.chain.stamp <= kept.chain.stamp {
+                        return Err(Refusal::Gap);
+                    }
+                    held.chain = Chain { sealed: held.chain.sealed, ..kept.chain };
+                    held.offloaded = kept.offloaded;
+                    Ok(Some(kept.body))
+                })
             }
             Change::Condemn(key) => self.update(*key, retired, |_| Ok(Some(Body::Corrupt))),
             // The directory would say that a kept checkpoint's key is of a thread that has gone.

@@ -191,7 +191,7 @@ impl Intake {
         for (key, answer) in committed.iter_mut().filter(|it| it.1 == Err(Refusal::Full)) {
             if let Some(save) = self.keeping.get(key)
                 && access::allow(node, sender, &[*key]) == [true]
-                && node.chains.drop_outdated_kept(*key, *save)
+                && node.chains.drop_outdated(*key, *save)
             {
                 *answer = Err(Refusal::Disk("an outdated checkpoint had taken its space".into()));
             }

@@ -193,3 +193,25 @@ fn merges_leave_a_coupled_rank_room_to_save_again_before_its_cut_commits() {
         memory.check(&chains, KEY).unwrap();
     });
 }
+
+#[test]
+fn a_coupled_rank_that_repeats_an_attempt_needs_room_for_two_checkpoints_and_not_three() {
+    on_a_small_disk(|disk| {
+        let (chains, committed) = (Chains::open(disk).unwrap(), Memory::of(1100));
+        committed.save(&chains, KEY).unwrap();
+        let (newer, keep) = (committed.rewritten(0..1100), Some(stamp(1)));
+        let (present, base) = (newer.present(), keep);
+        let save = |number| Save { epoch: EPOCH, stamp: stamp(number), base, log_from: 0, keep };
+        let attempt = |number| {
+            let mut saving = chains.begin(KEY, save(number))?;
+            saving.write(&present, &newer.bytes(&present))?;
+            chains.commit(vec![saving.finish(newer.record(), present.clone(), 0)]).remove(0)
+        };
+        assert_eq!([2, 3].map(attempt), [Ok(()), Err(Refusal::Full)]);
+        assert!(chains.drop_outdated(KEY, save(3)));
+        eventually("there is room", || attempt(4).is_ok());
+
+        chains.revert(vec![(KEY, Epoch(EPOCH.0 + 2), keep)]).remove(0).unwrap();
+        committed.check(&chains, KEY).unwrap();
+    });
+}

@@ -58,12 +58,37 @@ fn a_kept_checkpoint_is_dropped_early_only_for_a_save_that_keeps_the_newest() {
     save(&chains, &Memory::of(4), 0, 0);
     save(&chains, &newer, 1, 1);
     let next = Save { epoch: EPOCH, stamp: stamp(3), base: None, log_from: 0, keep: None };
-    let is_dropped =
-        |keep| chains.drop_outdated_kept(KEY, Save { keep: Some(stamp(keep)), ..next });
+    let next = Save { base: Some(stamp(2)), ..next };
+    let is_dropped = |keep| chains.drop_outdated(KEY, Save { keep: Some(stamp(keep)), ..next });
     assert_eq!([1, 0, 2, 2].map(is_dropped), [false, false, true, false]);
 
     drop(chains);
     let chains = Chains::open(dir.path()).unwrap();
     chains.revert(vec![(KEY, EPOCH, Some(stamp(2)))]).remove(0).unwrap();
     newer.check(&chains, KEY).unwrap();
+}
+
+#[test]
+fn the_newest_checkpoint_is_dropped_early_only_for_a_later_save_that_needs_just_the_kept_one() {
+    let dir = tempfile::tempdir().unwrap();
+    let chains = Chains::open(dir.path()).unwrap();
+    let committed = Memory::of(4);
+    save(&chains, &committed, 0, 0);
+    save(&chains, &committed.rewritten(0..2), 1, 1);
+    append(&chains, KEY, log(0, b"since")).unwrap();
+    let is_dropped = |(number, base, keep)| {
+        let (base, keep) = (Some(stamp(base)), Some(stamp(keep)));
+        chains.drop_outdated(
+            KEY,
+            Save { epoch: EPOCH, stamp: stamp(number), base, log_from: 0, keep },
+        )
+    };
+    let saves = [(2, 1, 1), (3, 2, 1), (3, 1, 0), (3, 1, 1), (3, 1, 1)];
+    assert_eq!(saves.map(is_dropped), [false, false, false, true, false]);
+
+    drop(chains);
+    let chains = Chains::open(dir.path()).unwrap();
+    let chain = chains.revert(vec![(KEY, EPOCH, Some(stamp(1)))]).remove(0).unwrap();
+    assert_eq!(chains.read_log(KEY, &chain).unwrap(), b"since");
+    committed.check(&chains, KEY).unwrap();
 }
