@@ -61,6 +61,8 @@ pub struct State {
     /// Changes that no sync has taken yet. The journal's room bounds them.
     pending: Vec<u8>,
     retired: Vec<Image>,
+    /// Like `retired`, but nothing has taken their place. See [`Ledger::release_forgotten`].
+    forgotten: Vec<Image>,
     /// The changes since the table was copied for a new journal, while that is being written.
     carried: Option<Vec<u8>>,
     /// Sectors left, not counting `pending`.
@@ -95,7 +97,11 @@ impl State {
         if self.table.is_repeated_seal(&entry.change) {
             return Ok(());
         }
-        self.table.apply(&entry.change, &mut self.retired)?;
+        let dropped = match entry.change {
+            Change::Forget(..) | Change::ForgetJob(_) => &mut self.forgotten,
+            _ => &mut self.retired,
+        };
+        self.table.apply(&entry.change, dropped)?;
         self.applied += 1;
         if let Some(carried) = &mut self.carried {
             carried.extend_from_slice(&entry.bytes);
@@ -207,6 +213,13 @@ impl Ledger {
         self.renew_if(0, State::wants_renewal)
     }
 
+    /// Frees forgotten chains before the journal says that they are, since it may need their room to say so.
+    /// A crash then brings them back as corrupt, which is what a forgotten thread passes for anyway.
+    pub fn release_forgotten(&self) {
+        let forgotten = take(&mut self.lock().forgotten);
+        drop(forgotten);
+    }
+
     /// Room has been made, so the next renewal need not wait for [`RETRY_AFTER`].
     pub fn forget_failure(&self) {
         if let Some((when, _)) = &mut *self.renewal.lock() {
@@ -269,8 +282,14 @@ impl Ledger {
         write: impl FnOnce() -> io::Result<Journal>,
     ) -> Result<(), Refusal> {
         let (covered, mut retired) = (state.applied, take(&mut state.retired));
+        let mut forgotten = take(&mut state.forgotten);
         state.is_syncing = true;
-        let result = MutexGuard::unlocked(state, || write().inspect(|_| retired.clear()));
+        let result = MutexGuard::unlocked(state, || {
+            write().inspect(|_| {
+                retired.clear();
+                forgotten.clear();
+            })
+        });
         state.is_syncing = false;
         self.synced.notify_all();
         match result {
@@ -282,6 +301,7 @@ impl Ledger {
             Err(error) => {
                 tracing::error!(dir = %self.dir.display(), %error, "cannot write the journal");
                 state.retired.append(&mut retired);
+                state.forgotten.append(&mut forgotten);
                 Err(state.broken.insert(crate::disk_failed(error)).clone())
             }
         }

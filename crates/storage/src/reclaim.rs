@@ -69,7 +69,9 @@ pub fn run_for_journal(store: &Arc<Store>) -> RwLockWriteGuard<'_, ()> {
 /// Returns the threads that had some.
 fn discard_dead_pages(store: &Arc<Store>) -> Vec<ThreadKey> {
     // What has been replaced is let go by a sync. If that fails, it is only left alone.
-    let _ = store.ledger.sync(store.ledger.lock());
+    if store.ledger.sync(store.ledger.lock()).is_err() {
+        store.ledger.release_forgotten();
+    }
     let mut keys = {
         let table = &store.ledger.lock().table;
         Vec::from_iter(table.keys().filter(|key| may_have_dead_pages(table, *key)))

@@ -1,14 +1,13 @@
 #!/usr/bin/env python3
-# Expected to fail.
 # Needs root.
 """`rm` frees a job's storage at once, bad disks fail no job, and a full disk can still forget threads and free their space.
 
 Most of each node's disk holds one job's checkpoint, and another file takes the rest. The operator cancels and removes every job, the small ones first.
-The checkpoint's room never comes back, so no later job can checkpoint, or print after it has read the clock. Restarting the nodes does not help.
+The checkpoint's room must come back, or no later job can checkpoint, or print after it has read the clock.
 
 Appends use the journal up to its `RESERVE` (crates/storage/src/ledger.rs), which is 32 batches. Each job that ends takes one or two of those, even
-if it has nothing in the store. After that `State::apply` marks the journal broken, and keeps what is forgotten in `retired` until a write succeeds.
-Only a new journal can take one, and `replace_journal` needs over 2 MiB of the room that `retired` holds.
+if it has nothing in the store. After that `State::apply` marks the journal broken. What was forgotten used to be kept until a write succeeded.
+Only a new journal can take one, and `replace_journal` needs over 2 MiB of that very room.
 
 With CONTROL=1 the large job is cancelled first."""
 import os

@@ -105,6 +105,30 @@ fn a_disk_that_checkpoints_have_filled_can_be_emptied() {
 }
 
 #[test]
+fn what_is_forgotten_gives_way_though_the_journal_has_no_room_to_say_so() {
+    on_a_small_disk(|disk| {
+        let chains = Chains::open(disk.join("chains")).unwrap();
+        let (memory, other) = (Memory::of(10), ThreadKey { job: JobId(JOB.0 + 1), ..KEY });
+        memory.save(&chains, other).unwrap();
+        Memory::of(2000).save(&chains, KEY).unwrap();
+        fill(disk);
+        append_until_refused(&chains);
+        // Each is synced by itself, with the seal that follows it.
+        for job in 100..200 {
+            chains.forget_job(JobId(job));
+            _ = seal(&chains, other, EPOCH);
+        }
+
+        chains.forget_job(JOB);
+        eventually("there is room", || Memory::of(1000).save(&chains, KEY).is_ok());
+        drop(chains);
+        let chains = Chains::open(disk.join("chains")).unwrap();
+        Memory::of(1000).check(&chains, KEY).unwrap();
+        memory.check(&chains, other).unwrap();
+    });
+}
+
+#[test]
 fn free_slots_give_way_to_other_files() {
     on_a_small_disk(|disk| {
         let chains = Chains::open(disk.join("chains")).unwrap();
