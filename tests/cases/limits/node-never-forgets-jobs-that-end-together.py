@@ -1,14 +1,13 @@
 #!/usr/bin/env python3
-# Expected to fail.
 # Needs root.
 """1,200 jobs that have run on one node are ended between two of its heartbeats. The node should then forget them, since nothing is to
 keep growing, and a cluster whose load has gone should be as it was before.
 
-Instead it reports all of them in every heartbeat and ends them all again, with writes to its journal, for as long as it runs. It burns CPU while it is
-empty, `tidewater nodes` lists jobs that ended long ago, and short jobs that come later run many times more slowly.
+It used to report all of them in every heartbeat and end them all again, with writes to its journal, for as long as it ran. It burnt CPU while it was
+empty, `tidewater nodes` listed jobs that had ended long ago, and short jobs that came later ran many times more slowly.
 
-Cause: `Session::end_job` (crates/node/src/hosting/jobs.rs) drops a job from `past_totals` only when it hears of the end a second time, and finds
-the job in `ended_jobs`, which keeps 1,024. With more than that, each is pushed out before its turn comes round again.
+Cause: `Session::end_job` (crates/node/src/hosting/jobs.rs) dropped a job from `past_totals` only when it heard of the end a second time, and found
+the job in `ended_jobs`, which keeps 1,024. With more than that, each was pushed out before its turn came round again.
 
 Here the node is paused, within its lease, while the jobs are cancelled. With CONTROL=1 they are cancelled
 in three lots. It needs 4,000 process ids and 2 GiB.

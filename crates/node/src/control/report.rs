@@ -28,7 +28,7 @@ impl Session {
         also_jobs.extend(self.locations.jobs());
         also_jobs.retain(|&job| !self.jobs.contains_key(&job) && !self.node.is_set_aside(job));
         let left = self.past_totals.iter().filter(|(job, _)| !self.jobs.contains_key(job));
-        let left = left.map(|(&job, &Totals { progress, spent })| JobLoad {
+        let left = left.map(|(&job, &Totals { progress, spent, .. })| JobLoad {
             job,
             progress,
             spent,
@@ -88,7 +88,7 @@ impl Session {
     /// Also counts the threads that are exposed, so that a heartbeat looks at each thread once.
     fn load_of(&self, hosted: &Hosted) -> (JobLoad, u64) {
         let job = hosted.job.id;
-        let Totals { progress, spent } = self.totals(job);
+        let Totals { progress, spent, .. } = self.totals(job);
         let mut load = JobLoad {
             job,
             runnable: self.cpu.governor.runnable(job),

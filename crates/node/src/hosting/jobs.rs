@@ -172,7 +172,8 @@ impl Session {
     }
 
     pub fn has_ended(&self, job: JobId) -> bool {
-        !self.jobs.contains_key(&job) && self.ended_jobs.contains(&job)
+        let is_noted = || self.past_totals.get(&job).is_some_and(|it| it.has_ended);
+        !self.jobs.contains_key(&job) && (is_noted() || self.ended_jobs.contains(&job))
     }
 
     /// Drops all that this node has of a job whose end is durable, its checkpoints too.
@@ -194,6 +195,8 @@ impl Session {
             self.hand_over_quota(key);
             self.forget(key);
         }
+        // More jobs may end at once than `ended_jobs` keeps.
+        self.past_totals.entry(job).and_modify(|it| it.has_ended = true);
         let (node, seen) = (self.node.clone(), self.node.controllers.seen());
         tokio::task::spawn_blocking(move || {
             node.rest_on([job], seen);

@@ -10,6 +10,8 @@ use tidewater_worker::host::Worker;
 pub struct Totals {
     pub progress: u64,
     pub spent: Spent,
+    /// The node has heard that the job has ended, so these are final.
+    pub has_ended: bool,
 }
 
 impl Totals {
