@@ -97,6 +97,9 @@ impl State {
             return self.note_unplaceable(job, Some("the job has been suspended".into()), true);
         }
         let wait = self.place_job_somewhere(job).err();
+        if let Some(Wait::NoMemory { .. }) = wait {
+            self.directory.note_lack_of_room(job, self.jobs[&job].submission.job.birth_bytes);
+        }
         let lacks_room = match wait {
             Some(Wait::NoMemory { .. } | Wait::NoNode { .. }) => true,
             Some(_) => self.jobs.get(&job).is_some_and(|it| it.lacks_room),

@@ -38,14 +38,15 @@ impl Session {
             return false;
         }
         let (entry, holders) = (thread.entry(), thread.entry().restored_from());
+        if entry.must_stop {
+            return entry.stopped;
+        }
         // A coupled rank can be saved no further while another is lost.
         let is_coupled = entry.committed().is_some();
         let is_restorable = match entry.holds_files() && !is_coupled {
             true => self.roster.are_sound(holders) && !thread.copy.keeper.must_save(),
             false => holders.is_empty() || holders.iter().any(|it| self.roster.is_sound(it)),
         };
-        is_restorable
-            && !entry.must_stop
-            && files::may_stop(entry, is_coupled.then_some(Obstacle::Temporary))
+        is_restorable && files::may_stop(entry, is_coupled.then_some(Obstacle::Temporary))
     }
 }

@@ -92,13 +92,21 @@ impl Directory {
 
     /// The lost threads that the job's end waits for and that have found no room, with what each needs.
     pub fn awaited_unhoused(&self, job: JobId) -> impl Iterator<Item = (ThreadKey, u64)> {
-        let threads = self.jobs.get(&job).filter(|threads| threads.tally.catching_up > 0);
+        let threads = self.jobs.get(&job).filter(|threads| threads.may_await_room());
         threads.into_iter().flat_map(move |threads| {
-            self.unhoused(job).filter(|(key, _)| {
-                let entry = &threads.entries[&key.thread];
-                entry.restoring && !files::may_stop(entry, threads.common_obstacle())
-            })
+            self.unhoused(job).filter(|(key, _)| threads.awaits_room(&threads.entries[&key.thread]))
         })
+    }
+
+    /// No node has even `birth_bytes` free, so none will be given the job's lost threads, and say what they need.
+    pub fn note_lack_of_room(&mut self, job: JobId, birth_bytes: u64) {
+        let Some(threads) = self.jobs.get(&job).filter(|it| it.may_await_room()) else { return };
+        let key = |thread| ThreadKey { job, thread };
+        for &key in self.unplaced.range(key(ThreadId(0))..=key(ThreadId(u64::MAX))) {
+            if threads.awaits_room(&threads.entries[&key.thread]) {
+                self.sizes.entry(key).or_insert(birth_bytes);
+            }
+        }
     }
 
     /// Ranks without files hear of it too if they take part in cuts, since any of them can obstruct one.
@@ -172,6 +180,20 @@ impl Threads {
 
     pub(super) fn is_ending(&self) -> bool {
         self.ending().phase() != Phase::Running
+    }
+
+    /// Stopped threads keep their room while a replay may need their mail.
+    fn may_await_room(&self) -> bool {
+        self.tally.catching_up > 0 || (self.tally.awaited > 0 && self.tally.replayable == 0)
+    }
+
+    /// Whether the job's end waits for this thread to be restored, so that others should make way for it.
+    fn awaits_room(&self, entry: &Entry) -> bool {
+        entry.restoring
+            && match entry.must_stop {
+                true => entry.is_awaited() && (entry.holds_files() || entry.is_resuming()),
+                false => !files::may_stop(entry, self.common_obstacle()),
+            }
     }
 
     fn may_stop(&self) -> bool {
