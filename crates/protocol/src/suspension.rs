@@ -101,6 +101,7 @@ impl Entry {
 pub struct Agent {
     progress: Progress,
     has_output: bool,
+    is_flushing: bool,
     /// The order that was last answered, and at which epoch.
     answered: Option<(u64, Epoch)>,
 }
@@ -139,7 +140,16 @@ impl Agent {
     }
 
     pub fn on_captured(&mut self, has_output: bool) {
-        self.has_output = has_output;
+        (self.has_output, self.is_flushing) = (has_output, has_output);
+    }
+
+    pub fn on_flushed(&mut self, has_output: bool) {
+        (self.has_output, self.is_flushing) = (has_output, false);
+    }
+
+    /// Whether it is saved, and output is still on its way from it. Once it is dropped, only a restore could send that.
+    pub fn is_flushing(&self) -> bool {
+        self.is_flushing && self.progress == Progress::Saved
     }
 
     /// The save that was last begun is confirmed.

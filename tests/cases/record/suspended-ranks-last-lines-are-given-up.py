@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""An ending job should deliver a suspended rank's last output. If its own stopped ranks hold the room for that, it gives the output up after 10 s, with a notice."""
+"""An ending job must deliver a suspended rank's last output. If its own stopped ranks held the room for that, it gave the output up after 10 s, with a notice."""
 import runpy
 import sys
 from pathlib import Path

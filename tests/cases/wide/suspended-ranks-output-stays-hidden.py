@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
 """The output of a rank with --cpus is shown once a checkpoint has committed it, at the next one at the latest. A suspension takes a
-checkpoint, but what was printed before it stays hidden for as long as the job is suspended. `cancel --force` then loses it.
+checkpoint, but what was printed before it stayed hidden for as long as the job was suspended. `cancel --force` then lost it.
 
-Cause: only the rank can write `Stream::Commit`, after it hears that its checkpoint is confirmed. A suspended one is dropped
+Cause: only the rank can write `Stream::Commit`, after it hears that its checkpoint is confirmed. A suspended one was dropped
 without that. CONTROL=1 leaves --cpus out."""
-# Expected to fail.
 import os
 from pathlib import Path
 

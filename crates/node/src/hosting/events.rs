@@ -108,6 +108,7 @@ impl Session {
             Event::ShowsFiles { log_end } => copy.wishes.shown_log_end = log_end,
             Event::CaughtUp(files) => copy.wishes.ending.on_caught_up(files),
             Event::FilesRemade => copy.wishes.ending.on_files_remade(),
+            Event::OutputFlushed { has_output } => copy.suspension.on_flushed(has_output),
             Event::ReplayWaits => copy.wishes.ending.on_replay_waiting(),
             Event::Stopped { is_behind } => {
                 copy.wishes.ending.on_stopped(is_behind);

@@ -61,6 +61,8 @@ pub struct LocalCopy {
     pub freezes: VecDeque<(u64, Purpose)>,
     pub wishes: Wishes,
     pub suspension: tidewater_protocol::suspension::Agent,
+    /// Until when its suspension waits for its output.
+    pub flush_by: Option<Instant>,
     /// The numbers set aside for its children, and how many of them are used.
     pub child_numbers: (Range<u64>, u64),
     /// Mail that came while the thread could not take it.
@@ -121,6 +123,7 @@ impl LocalCopy {
             respite: None,
             demand: None,
             unhoused: None,
+            flush_by: None,
             not_before: None,
         }
     }
@@ -328,7 +331,7 @@ impl Session {
             self.lower_peak(key);
             self.serve_chunks(key, now);
             self.note_need_of_checkpoint(key, now);
-            if self.serve_suspension(key) && self.serve_job_recovery(key) {
+            if self.serve_suspension(key, now) && self.serve_job_recovery(key) {
                 self.serve_wishes(key, now);
                 self.schedule_writes(key, now);
                 self.offer_to_batch(key, now);

@@ -2,27 +2,33 @@
 
 use crate::hosting::resident::Resident;
 use crate::session::Session;
+use std::time::{Duration, Instant};
 use tidewater_model::{Amount, ThreadKey};
 use tidewater_protocol::entry::Op;
 use tidewater_protocol::wire::control::JobLoad;
 use tidewater_protocol::wire::worker::Command;
 
+/// Somebody may be waiting for the thread's memory. Output that is not stored by then stays in its checkpoint.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+
 impl Session {
     /// Returns whether the copy lives on.
-    pub fn serve_suspension(&mut self, key: ThreadKey) -> bool {
+    pub fn serve_suspension(&mut self, key: ThreadKey, now: Instant) -> bool {
         let thread = self.thread(key);
         let is_concerned = thread.copy.suspension.is_paused()
             || thread.entry.as_ref().is_some_and(|it| it.suspension_order().is_some());
         if !is_concerned || !thread.custody.is_settled() {
             return true;
         }
-        let size = thread.size_on_disk();
+        let size = thread.size_on_disk().filter(|_| !self.waits_for_output(key, now));
+        let thread = self.thread(key);
         let entry = thread.entry.as_ref().expect("custody is settled");
         let duties = thread.copy.suspension.duties(entry, size);
         if duties.save && !thread.copy.saving.is_awaited() {
             thread.copy.saving.want(true);
         }
         if let Some(is_paused) = duties.pause {
+            thread.copy.flush_by = None;
             self.command(key, Command::Pause(is_paused));
             self.urge_heartbeat.notify_one();
         }
@@ -33,6 +39,18 @@ impl Session {
         }
         duties.op.into_iter().for_each(|op| self.petition_now(key, op));
         true
+    }
+
+    fn waits_for_output(&mut self, key: ThreadKey, now: Instant) -> bool {
+        let copy = &mut self.thread(key).copy;
+        if !copy.suspension.is_flushing() {
+            return false;
+        }
+        let deadline = *copy.flush_by.get_or_insert(now + FLUSH_TIMEOUT);
+        if now < deadline {
+            self.stir_at(key, deadline);
+        }
+        now < deadline
     }
 
     /// Adds a living thread to what the report says of its job's suspensions.

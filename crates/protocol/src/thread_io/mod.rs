@@ -166,6 +166,9 @@ pub struct ThreadIo {
     pub own_sends: u64,
     #[serde(skip)]
     resending: stop::Resending,
+    /// The node waits for [`Event::OutputFlushed`].
+    #[serde(skip)]
+    is_flush_awaited: bool,
     /// Set if it cannot replay. It is saved apart: see [`Self::commits`].
     #[serde(skip)]
     commits: Option<Commits>,
@@ -300,6 +303,7 @@ impl ThreadIo {
             may_send_itself: false,
             own_sends: 0,
             resending: Default::default(),
+            is_flush_awaited: false,
             commits: None,
         };
         // A thread that is lost before it has saved anything is born again, in a later epoch.
@@ -737,6 +741,16 @@ impl ThreadIo {
         if fx.events.len() > earlier_events {
             self.note_output_after_results(fx);
         }
+        if self.is_flush_awaited && self.output.is_stored() && !self.has_uncommitted_output() {
+            self.is_flush_awaited = false;
+            fx.events.push(Event::OutputFlushed { has_output: self.has_logged_lines() });
+        }
+    }
+
+    /// To be called after the capture of a paused thread that [has output](Self::has_unstored_output).
+    pub fn flush_for_suspension(&mut self, fx: &mut Effects) {
+        self.is_flush_awaited = true;
+        self.step(fx, |io, _| io.output.finish_line());
     }
 
     /// Keeps a message, to leave once all that it may depend on is safe.

@@ -316,6 +316,11 @@ pub enum Event {
     ReplayWaits,
     /// Under [`Stop::AfterMail`], its files have all the changes that were shown.
     FilesRemade,
+    /// It was captured while paused, and has since had all the output stored that it can without running.
+    /// It `has_output` still if its log has lines that it has yet to print again.
+    OutputFlushed {
+        has_output: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

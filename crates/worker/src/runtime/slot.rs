@@ -370,8 +370,14 @@ impl Seat {
                         _ => Some(purpose),
                     };
                     let (capture, rest) = thread.capture(purpose, fx.now);
+                    let must_flush = capture.has_output
+                        && self.is_paused
+                        && self.frozen == Some(Purpose::Checkpoint);
                     fx.events.push(Event::Frozen(capture));
                     self.export = Export::start(rest, thread.io.mail_bytes(), &mut fx.events);
+                    if must_flush {
+                        thread.io.flush_for_suspension(fx);
+                    }
                 }
             }
             Command::Pause(is_paused) => self.is_paused = is_paused,

@@ -314,6 +314,7 @@ impl Rig {
             Event::Stopped { .. }
             | Event::CaughtUp { .. }
             | Event::ReplayWaits
+            | Event::OutputFlushed { .. }
             | Event::FilesRemade => {
                 panic!("no thread is stopped here")
             }
