@@ -10,4 +10,4 @@
 
 **Test.** `tests/cases/upgrade/upgrade-refuses-a-write-after-a-mapping.py`.
 
-**What is left.** Another independent test had such a job refused 7 to 13 MiB into a second file of 15, with no mapping (`upgrade-refuses-a-second-file.py`, marked). Stored chunks seem to count twice there too, but that is not traced.
+**What is left.** Another independent test had such a job refused 7 to 13 MiB into a second file of 15, with no mapping. That had [another cause](upgrade-refuses-a-second-file.md).

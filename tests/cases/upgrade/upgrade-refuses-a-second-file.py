@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """Under a storage limit of 80 MiB, a job that 0.3.0 admitted writes a file of 60 MiB and then another of 15 MiB.
 That fits, as it does with either release alone, so it must succeed after the upgrade too.
 
-It is refused after 7 to 13 MiB. The cause is not known. Chunks that have been stored seem to count both there and in its forecast of what is in memory.
+It was refused after 7 to 13 MiB. Chunks that had been stored, and not yet collected, counted both there and in its forecast of what is in memory.
 With CONTROL=1 the cluster restarts as 0.3.0, and with CONTROL=new this build runs it all.
 """
 import os

@@ -367,6 +367,16 @@ impl<M> Cache<M> {
         self.flushes.iter()
     }
 
+    /// What the disks have of these files' chunks that still count as changed. `None` until the node has answered.
+    pub fn uncollected_bytes(&self, is_wanted: impl Fn(u64) -> bool) -> Option<u64> {
+        let bytes = |flush: &Flush| match flush.answer {
+            Some(Ok(_)) => Some(u64::from(flush.len)),
+            None if flush.is_sent => None,
+            _ => Some(0),
+        };
+        self.flushes.iter().filter(|it| is_wanted(it.place.file)).map(bytes).sum()
+    }
+
     pub fn collect(&mut self, answer: &Result<ChunkId, NoRoom>) {
         let Flush { place, .. } = self.flushes.pop_front().expect("a flush is under way");
         let Ok(ChunkId(id)) = *answer else {

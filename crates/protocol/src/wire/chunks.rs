@@ -38,7 +38,7 @@ pub enum RoomPurpose {
     /// Its job then fails, since few programs check whether they could print.
     Print,
     /// As for a write, but the answer is all that is free, and nothing is granted. Only jobs of 0.3.0 ask so.
-    /// It is about to drop chunks of `replaced_bytes`, whose room counts as free.
+    /// Chunks of `replaced_bytes` are in its forecast, or about to be dropped, so their room counts as free.
     Forecast { replaced_bytes: u64 },
 }
 

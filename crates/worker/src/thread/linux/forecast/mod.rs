@@ -1,4 +1,4 @@
-//! How 0.3.0 kept results within their tenant's storage. Only its jobs come here, and nothing in it may change.
+//! How 0.3.0 kept results within their tenant's storage. Only its jobs come here, and when they ask may not change.
 //!
 //! They asked the leader whenever a forecast of their delivery outgrew what they had reserved. The answers are in their
 //! logs, so a replay must ask at the same writes. The leader no longer reserves anything for them.
@@ -8,8 +8,9 @@ mod changed_chunks;
 pub(super) use changed_chunks::ChangedChunks;
 
 use super::tree::{Node, delivered_name};
-use crate::thread::{Outcome, Thread};
+use crate::thread::{Outcome, Stop, Thread};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use tidewater_model::Behaviour;
 use tidewater_protocol::chunks::{CHUNK_BYTES, LARGEST_FILE_BYTES, Place};
@@ -241,10 +242,20 @@ impl Thread {
         replaced_bytes: u64,
         fx: &mut Effects,
     ) -> Outcome {
+        let replaced_bytes = replaced_bytes + self.twice_counted_bytes()?;
         let purpose = RoomPurpose::Forecast { replaced_bytes };
         let free_bytes = self.ask_for_room(wanted_bytes, 0, purpose, fx)?;
         self.system.additions.forecast.free_bytes = Some(free_bytes);
         Ok(free_bytes)
+    }
+
+    /// A chunk is in the forecast until its flush is collected, and the leader counts it once it is stored.
+    /// This depends on timing, so it may only go into the question, whose answer is logged.
+    fn twice_counted_bytes(&self) -> Outcome {
+        let chunks = self.system.chunks.as_ref().filter(|_| !self.io.is_replaying_an_answer());
+        let Some(chunks) = chunks else { return Ok(0) };
+        let results = BTreeSet::from_iter(self.files_to_deliver());
+        chunks.cache.uncollected_bytes(|file| results.contains(&file)).ok_or(Stop::Blocked)
     }
 }
 
