@@ -6,7 +6,7 @@
 use super::{Node, State};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tidewater_model::{JobId, JobRef, NodeId};
+use tidewater_model::{JobId, JobRef, NodeId, ThreadKey};
 use tidewater_protocol::directory::Outcome;
 use tidewater_protocol::ending::{Action, Ending, Event, Phase};
 
@@ -167,15 +167,9 @@ impl State {
     /// Where the job's own threads have the room for a lost one that its end waits for, if none is free.
     fn node_to_make_way(&self, job: JobId) -> Option<NodeId> {
         let needed = self.directory.awaited_unhoused(job).map(|(_, bytes)| bytes).min()?;
-        let free = |node: &Node| {
-            node.member().spec.memory_bytes.saturating_sub(node.report().memory.used_bytes)
-        };
-        let would_do = |node: &&Node| {
-            let load = node.report().jobs.iter().find(|load| load.job == job);
-            load.is_some_and(|load| free(node).saturating_add(load.memory_bytes) >= needed)
-        };
+        let would_do = |node: &&Node| room_for(job, node) >= needed;
         let usable = self.members.nodes().filter(|node| node.is_usable());
-        if usable.clone().any(|node| free(node) >= needed) {
+        if usable.clone().any(|node| free_bytes(node) >= needed) {
             return None;
         }
         let nodes = Vec::from_iter(usable.filter(would_do));
@@ -183,7 +177,29 @@ impl State {
         Some(nodes[turn.checked_rem(nodes.len())?].id())
     }
 
+    /// Whether the job's end waits for a suspended thread whose restore needs only time: a holder of its
+    /// checkpoint is up, and no other job has the room that it needs.
+    fn is_resumption_coming(&self, job: JobId) -> bool {
+        if self.directory.tally(job).is_none_or(|it| it.resuming == 0) {
+            return false;
+        }
+        let is_up = |id| self.members.get(id).is_some_and(|it| it.member().session.is_some());
+        let needs = self.directory.entries(job).filter_map(|(thread, entry)| {
+            let saved = entry.on_disk().filter(|_| entry.is_resuming() && entry.is_awaited())?;
+            let found = self.directory.unhoused_bytes(ThreadKey { job, thread });
+            let is_held = entry.restored_from().iter().any(|it| is_up(it.node));
+            is_held.then_some(found.unwrap_or(saved.room_bytes))
+        });
+        let mut nodes = self.members.nodes().filter(|node| self.could_run(node, job));
+        needs.min().is_some_and(|bytes| nodes.any(|node| room_for(job, node) >= bytes))
+    }
+
     pub(super) fn end_stalled_stops(&mut self) {
+        let patient =
+            self.stopping.quiet_for.keys().filter(|it| !self.stopping.hurried.contains(it));
+        for job in Vec::from_iter(patient.copied().filter(|&it| self.is_resumption_coming(it))) {
+            self.stopping.note_output(job);
+        }
         let jobs = self.stopping.quiet_for.keys();
         self.stopping.making_way =
             jobs.filter_map(|&job| Some((job, self.node_to_make_way(job)?))).collect();
@@ -192,6 +208,16 @@ impl State {
             self.absorb_directory();
         }
     }
+}
+
+fn free_bytes(node: &Node) -> u64 {
+    node.member().spec.memory_bytes.saturating_sub(node.report().memory.used_bytes)
+}
+
+/// What the node would have free if the job's threads made way.
+fn room_for(job: JobId, node: &Node) -> u64 {
+    let load = node.report().jobs.iter().find(|load| load.job == job);
+    free_bytes(node).saturating_add(load.map_or(0, |it| it.memory_bytes))
 }
 
 #[cfg(test)]

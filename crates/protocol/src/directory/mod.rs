@@ -385,7 +385,9 @@ impl Directory {
             intent: None,
             unbroken_since: None,
             catch_up: entry.catch_up_after_loss(),
-            cut_short: entry.cut_short || (entry.must_stop && entry.may_have_more()),
+            // One that is still on disk has all its output in its checkpoint.
+            cut_short: entry.cut_short
+                || (entry.must_stop && entry.may_have_more() && entry.on_disk().is_none()),
             restoring: !entry.exited && (owner.is_some() || !entry.restored_from().is_empty()),
             ..entry
         };

@@ -84,7 +84,7 @@ impl Directory {
 
     /// See [`Event::Silence`].
     pub fn give_up_on_output(&mut self, job: JobId, is_hurried: bool) {
-        // A thread on disk does not count, since the job's own stopped threads may hold the room that it needs.
+        // A thread on disk does not count, since it may never find room. The caller waits while it can.
         let is_living = |it: &Entry| it.owner.is_some() && !it.restoring;
         let is_output_coming = self.entries(job).any(|(_, it)| it.is_awaited() && is_living(it));
         self.step_ending(job, &Event::Silence { is_output_coming, is_hurried });
