@@ -105,6 +105,30 @@ fn a_disk_that_checkpoints_have_filled_can_be_emptied() {
 }
 
 #[test]
+fn what_is_forgotten_gives_way_though_the_journal_has_no_room_to_say_so() {
+    on_a_small_disk(|disk| {
+        let chains = Chains::open(disk.join("chains")).unwrap();
+        let (memory, other) = (Memory::of(10), ThreadKey { job: JobId(JOB.0 + 1), ..KEY });
+        memory.save(&chains, other).unwrap();
+        Memory::of(2000).save(&chains, KEY).unwrap();
+        fill(disk);
+        append_until_refused(&chains);
+        // Each is synced by itself, with the seal that follows it.
+        for job in 100..200 {
+            chains.forget_job(JobId(job));
+            _ = seal(&chains, other, EPOCH);
+        }
+
+        chains.forget_job(JOB);
+        eventually("there is room", || Memory::of(1000).save(&chains, KEY).is_ok());
+        drop(chains);
+        let chains = Chains::open(disk.join("chains")).unwrap();
+        Memory::of(1000).check(&chains, KEY).unwrap();
+        memory.check(&chains, other).unwrap();
+    });
+}
+
+#[test]
 fn free_slots_give_way_to_other_files() {
     on_a_small_disk(|disk| {
         let chains = Chains::open(disk.join("chains")).unwrap();
@@ -191,5 +215,27 @@ fn merges_leave_a_coupled_rank_room_to_save_again_before_its_cut_commits() {
             std::thread::sleep(std::time::Duration::from_millis(300));
         }
         memory.check(&chains, KEY).unwrap();
+    });
+}
+
+#[test]
+fn a_coupled_rank_that_repeats_an_attempt_needs_room_for_two_checkpoints_and_not_three() {
+    on_a_small_disk(|disk| {
+        let (chains, committed) = (Chains::open(disk).unwrap(), Memory::of(1100));
+        committed.save(&chains, KEY).unwrap();
+        let (newer, keep) = (committed.rewritten(0..1100), Some(stamp(1)));
+        let (present, base) = (newer.present(), keep);
+        let save = |number| Save { epoch: EPOCH, stamp: stamp(number), base, log_from: 0, keep };
+        let attempt = |number| {
+            let mut saving = chains.begin(KEY, save(number))?;
+            saving.write(&present, &newer.bytes(&present))?;
+            chains.commit(vec![saving.finish(newer.record(), present.clone(), 0)]).remove(0)
+        };
+        assert_eq!([2, 3].map(attempt), [Ok(()), Err(Refusal::Full)]);
+        assert!(chains.drop_outdated(KEY, save(3)));
+        eventually("there is room", || attempt(4).is_ok());
+
+        chains.revert(vec![(KEY, Epoch(EPOCH.0 + 2), keep)]).remove(0).unwrap();
+        committed.check(&chains, KEY).unwrap();
     });
 }
