@@ -206,6 +206,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A cancel lost a rank's files, though an empty node had room for it](bugs/cancel-loses-files-beside-an-empty-node.md)
 - [A cancel waited for checkpoints that kept failing](bugs/cancel-waits-for-a-checkpoint-that-cannot-fit.md)
 - [A cancelled array hid its failures](bugs/cancelled-array-hides-its-failures.md)
+- [A cancelled job never ended in a full cluster](bugs/cancelled-job-runs-on-in-a-full-cluster.md)
 - [A cancelled job published over a later one](bugs/cancelled-job-publishes-over-a-later-one.md)
 - [A cancelled job waited for room that its own stopped threads held](bugs/cancel-has-no-room.md)
 - [A cancelled `MPI_Issend` could never be waited for](bugs/cancelled-issend-hangs.md)
@@ -228,6 +229,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A copy of `/job` was the user's folder](bugs/copy-of-job-is-the-users-folder.md)
 - [A copy of an input folder linked back to the original](bugs/copied-input-folder-links-to-the-original.md)
 - [A coupled borrower was packed on machines that its ranks could not divide](bugs/ranks-are-packed-unevenly.md)
+- [A coupled job filled disks of the advised size, and never checkpointed again](bugs/coupled-job-outgrows-its-disks.md)
 - [A coupled job that had been parted was never brought together](bugs/parted-job-stays-parted.md)
 - [A coupled job that was ending never replaced a lost copy](bugs/ending-job-keeps-one-copy.md)
 - [A coupled job that was held up was taken for a free one](bugs/stalled-job-seems-free.md)
@@ -281,6 +283,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A folder that could not be synced was published in for ever](bugs/folder-that-cannot-be-synced-stops-publishing.md)
 - [A folder that was moved to another volume stopped all publishing there](bugs/larger-volume-stops-publishing-for-a-week.md)
 - [A folder with over 64 names below it had one link](bugs/crowded-folder-has-one-link.md)
+- [A full disk kept the checkpoints of jobs that had ended](bugs/full-disk-keeps-ended-jobs.md)
 - [A gateway's 404 passed for a removed input](bugs/gateways-404-passes-for-a-removed-input.md)
 - [A hard link to a symbolic link was a copy](bugs/hard-link-to-a-link-is-a-copy.md)
 - [A head that was replaced at a new address left a dead voter](bugs/replaced-head-leaves-a-dead-voter.md)
@@ -395,6 +398,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A node forgot its quota, and a lone thread was owed more than any node had](bugs/quota-is-forgotten.md)
 - [A node kept 72 MiB for each worker that did not read](bugs/unread-messages-fill-a-node.md)
 - [A node kept CPU idle for a tenant that could not come](bugs/cpu-is-kept-idle-for-an-absent-tenant.md)
+- [A node never forgot jobs that ended together](bugs/node-never-forgets-jobs-that-end-together.md)
 - [A node on another's folder, or under another name, deleted its copies](bugs/wrong-folder-deletes-copies.md)
 - [A node that could not start a kernel thread went deaf, or wedged a move](bugs/no-kernel-thread.md)
 - [A node that died together with the leader did not set its job back](bugs/loss-with-the-leader-gets-no-setback.md)
@@ -542,6 +546,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A strided MPI type took more memory than its data](bugs/strided-type-outgrows-its-data.md)
 - [A submission from before an outage ran again](bugs/submission-from-before-an-outage-runs-again.md)
 - [A supervisor with old flags blocked a rebuild](bugs/supervisor-with-old-flags-blocks-a-rebuild.md)
+- [A suspended rank's output stayed hidden, or was given up](bugs/suspended-ranks-output-stays-hidden.md)
 - [A tagged enum had a large message read hundreds of times](bugs/message-is-read-hundreds-of-times.md)
 - [A task that was run again left its old result beside the new](bugs/rerun-leaves-its-old-result.md)
 - [A task that was run again replaced another's result](bugs/rerun-replaces-another-tasks-result.md)
@@ -596,6 +601,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [After a restore, the scrub of volumes stopped for good](bugs/restore-stops-the-scrub.md)
 - [After an upgrade, a mapped file counted twice](bugs/upgrade-refuses-a-write-after-a-mapping.md)
 - [After an upgrade, a queued job saw empty folders](bugs/upgrade-shows-a-queued-job-empty-folders.md)
+- [After an upgrade, chunks on their way to the disks counted twice](bugs/upgrade-refuses-a-second-file.md)
 - [After one crash, replays reserved their peaks all at once](bugs/replays-reserve-their-peaks.md)
 - [After two old disks a job succeeded with a wrong sum](bugs/two-old-disks-give-a-wrong-sum.md)
 - [An absent node failed a job whose ranks had all returned 0](bugs/absent-node-fails-a-finished-job.md)
