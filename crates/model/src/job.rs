@@ -19,7 +19,7 @@ pub const STDIN_WAS_NOT_SENT: &str = "it read its standard input, which was not 
 /// What a user asked to run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobSpec {
-    /// The program's file name, and its `argv[0]`.
+    /// The program's file name. It is `argv[0]` unless a manifest or a view gives that.
     pub name: String,
     pub program: Digest,
     /// An array's tasks all share this list and the next two.

@@ -25,7 +25,7 @@ use tidewater_model::image::{
 };
 use tidewater_model::late::LateFile;
 use tidewater_model::workspace::{
-    Access, EARLIER, Entry, Lookup, SOFTWARE_VIEW, VIEW, Version, View, child, split,
+    Access, EARLIER, Entry, LoneProgram, Lookup, SOFTWARE_VIEW, VIEW, Version, View, child, split,
 };
 use tidewater_model::{
     Behaviour, Input, Job, LATE_SPACE, PAGE_BYTES, STDIN_FILE_NAME, STDIN_PIPE_NAME, pack, stored,
@@ -255,6 +255,7 @@ impl Inputs {
         let sent = self.by_name.iter().filter_map(|(name, &nth)| {
             Some((name.strip_prefix(CODE).or(name.strip_prefix(DATA))?.to_owned(), nth))
         });
+        let sent = view.lone_program.iter().map(|it| (it.path.clone(), self.program())).chain(sent);
         // One that changed as it was being sent is asked for, and so refused.
         let is_whole = |(path, nth): &(String, usize)| matches!(view.lookup(path), Lookup::Found(Entry::File(it)) if it.bytes == self.len(*nth));
         let users = BTreeMap::from_iter(sent.filter(is_whole));
@@ -400,6 +401,11 @@ impl Inputs {
         let paths = self.by_name.keys().filter_map(|it| it.strip_prefix(DATA));
         let mut all = paths.flat_map(|it| iter::successors(Some(it), |it| Some(split(it)?.0)));
         all.find(|path| split(path).is_some_and(|it| it.1 == name && is_users(it.0)))
+    }
+
+    /// `None` if the job has an image, or no view.
+    pub fn lone_program(&self) -> Option<&'static LoneProgram> {
+        self.view.as_ref()?.view.lone_program.as_ref()
     }
 
     /// The place of the image's file at this real path.

@@ -22,6 +22,7 @@ use std::path::{self, Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::{env, fs, mem};
 use tidewater_model::image::{CODE, Manifest, is_code};
+use tidewater_model::workspace::LoneProgram;
 use tree::Tree;
 pub use tree::text;
 
@@ -89,6 +90,8 @@ pub struct Prefetch {
     pub program: PathBuf,
     /// What its threads execute. A static PIE that is alone needs none.
     pub manifest: Option<Manifest>,
+    /// Where that PIE lies, if the job has a workspace.
+    pub lone_program: Option<LoneProgram>,
     /// The code of each folder of software, and its data. They do not depend on the job's program.
     pub folders: Vec<Files>,
     pub others: Files,
@@ -122,9 +125,12 @@ impl Prefetch {
         executable::check_text(&command)?;
         let mut env = variables(launch, is_alone);
         let (mut program, mut manifest, mut folders) = (command.clone(), None, Vec::new());
+        let command = absolute(&command)?;
+        let is_by_name = commands::is_bare(&launch.program);
+        let first_argument = if is_by_name { &launch.program } else { &command };
+        let mut lone_program = None;
         if !is_alone {
             folders = builder.add_folders(&images)?;
-            let command = absolute(&command)?;
             for name in &launch.with {
                 let path = absolute(&builder.commands.find(name)?)?;
                 builder.add_command(&path, 0)?;
@@ -133,13 +139,20 @@ impl Prefetch {
             program = builder.add_command(&command, 0)?;
             builder.allow_for_children(launch, &program);
             folders.extend(add_runtimes(&mut builder, launch, &mut env)?);
-            let is_by_name = commands::is_bare(&launch.program);
             manifest = Some(Manifest {
                 command: text(&command)?.into(),
-                first_argument: text(if is_by_name { &launch.program } else { &command })?.into(),
+                first_argument: text(first_argument)?.into(),
                 libraries: builder.libraries as u32,
                 ..Manifest::default()
             });
+            named.push(command);
+        } else if workspace.is_some()
+            && let Ok(real) = command.canonicalize()
+            && let (Some(first_argument), Some(path)) = (first_argument.to_str(), real.to_str())
+        {
+            lone_program =
+                Some(LoneProgram { first_argument: first_argument.into(), path: path.into() });
+            builder.tree.probe(&command);
             named.push(command);
         }
         folders.extend(builder.add_all(locales::named_by(&env))?);
@@ -199,6 +212,7 @@ impl Prefetch {
         Ok(Self {
             program,
             manifest,
+            lone_program,
             folders,
             others,
             inputs,

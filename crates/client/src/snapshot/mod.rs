@@ -259,6 +259,7 @@ fn take_view(launch: &Launch, ahead: &Prefetch, lister: &Lister, folder: &str) -
         delivers_scratch: sent.filter_map(|it| it.parent()).any(listing::is_scratch),
         folders: lister.list_all(&ahead.listed),
         outputs: launch.workspace.iter().flat_map(|it| it.outputs.clone()).collect(),
+        lone_program: ahead.lone_program.clone(),
     };
     if is_real {
         let most = if launch.batch.attached { MOST_UNASKED_NAMES } else { MOST_DETACHED_NAMES };
@@ -267,7 +268,8 @@ fn take_view(launch: &Launch, ahead: &Prefetch, lister: &Lister, folder: &str) -
     if ahead.manifest.is_some() {
         list_below(&mut view, lister, SETTINGS, MOST_UNASKED_SETTINGS);
     }
-    for file in ahead.inputs.values().chain(ahead.others.values()) {
+    let program = ahead.lone_program.as_ref().map(|it| PathBuf::from(&it.path));
+    for file in ahead.inputs.values().chain(ahead.others.values()).chain(&program) {
         if let Some(path) = file.to_str().filter(|it| view.lookup(it) == Lookup::Unasked(it)) {
             lister.find(file).into_iter().for_each(|entry| view.insert(path, entry));
         }

@@ -5,8 +5,8 @@ mod view;
 
 pub use earlier::{Bytes, EARLIER, Earlier, Left, Part, States};
 pub use view::{
-    Access, Entry, Folder, JOB_LINK, Lookup, OWN_SCRATCH, SCRATCH_FOLDERS, SOFTWARE_VIEW, VIEW,
-    Version, View,
+    Access, Entry, Folder, JOB_LINK, LoneProgram, Lookup, OWN_SCRATCH, SCRATCH_FOLDERS,
+    SOFTWARE_VIEW, VIEW, Version, View,
 };
 
 /// Whether `path` is `folder` or lies in it. Both are absolute, with no `.`, `..` or link.

@@ -41,6 +41,17 @@ pub struct View {
     /// The files and folders in which its user awaits results. They need not exist, and nothing in them is scratch.
     #[serde(default)]
     pub outputs: Vec<String>,
+    /// For a job with no image. Any other's manifest says this.
+    #[serde(default)]
+    pub lone_program: Option<LoneProgram>,
+}
+
+/// Where a static program lies, so that it can find the files beside it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoneProgram {
+    pub first_argument: String,
+    /// It has no link in it. The file there has the bytes of the job's program, and needs no sending.
+    pub path: String,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -18,7 +18,7 @@ impl Thread {
     ) -> io::Result<Self> {
         let home = *extents.first().ok_or_else(|| io::Error::other("it has no extent"))?;
         let (job, image) = (&program.job, &program.files.image);
-        let start = Start::of_job(job, io.me());
+        let start = Start::of_job(program, io.me());
         let random = start::random_for_layout(job, io.me().0);
         let mut space = Space::new(&program.files, backing, home, start.stack_bytes(), random)?;
         if job.spec.has_fixed_programs() {

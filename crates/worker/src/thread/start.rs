@@ -4,7 +4,7 @@
 //! stack pointer ▶ argc │ argv… 0 │ envp… 0 │ auxv… 0 0 │ random bytes │ strings │ ◀ the stack's end
 //! ```
 
-use super::linux;
+use super::{Program, linux};
 use crate::cpu::vdso;
 use crate::program::{FIRST_STACK_BYTES, Image, SLURM_JOB_VARIABLE};
 use crate::space::Space;
@@ -41,8 +41,9 @@ fn slurm_ids(job: &Job) -> impl Iterator<Item = String> {
 }
 
 impl Start {
-    pub fn of_job(job: &Job, me: ThreadId) -> Self {
+    pub fn of_job(Program { job, files, .. }: &Program, me: ThreadId) -> Self {
         let spec = &job.spec;
+        let name = files.inputs.lone_program().map_or(&spec.name, |it| &it.first_argument);
         // Ours come first, so that they win.
         let rank = me.rank().map(|rank| format!("TIDEWATER_RANK={rank}"));
         let ours = rank.into_iter().chain([format!("TIDEWATER_SIZE={}", spec.ranks)]);
@@ -66,7 +67,7 @@ impl Start {
         let theirs = theirs.filter(|it| !wants_ids(it));
         let env = ours.chain(theirs.map(|(name, value)| format!("{name}={value}"))).chain(index);
         Self {
-            args: iter::once(&spec.name).chain(&*spec.args).cloned().map(Vec::from).collect(),
+            args: iter::once(name).chain(&*spec.args).cloned().map(Vec::from).collect(),
             env: env.map(Vec::from).collect(),
             path: None,
             has_vdso: job.behaviour >= Behaviour::V2,

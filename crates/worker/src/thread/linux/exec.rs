@@ -72,7 +72,7 @@ impl Thread {
     pub(in crate::thread) fn execute_command(&mut self, fx: &mut Effects) -> Outcome<()> {
         let image = self.program.files.inputs.image.as_ref();
         let manifest = &image.expect("only a job with an image begins so").manifest;
-        let mut start = Start::of_job(&self.program.job, self.io.me());
+        let mut start = Start::of_job(self.program, self.io.me());
         start.args[0] = manifest.first_argument.clone().into();
         let (name, path, mut start) = match self.inherited_command(fx)? {
             Some((path, start)) => (path.clone(), path, start),

@@ -274,14 +274,21 @@ impl Thread {
         }
     }
 
-    /// A static program has no path but [`PROGRAM_PATH`], so there that link leads to itself.
+    /// Where the job's static program lies. If it has no view, that is only [`PROGRAM_PATH`], which then leads to itself.
+    pub(super) fn lone_program_path(&self) -> &'static str {
+        self.program.files.inputs.lone_program().map_or(PROGRAM_PATH, |it| &it.path)
+    }
+
     pub(super) fn readlink(&mut self, path: PathArg, into: u64, capacity: u64) -> Outcome {
         if capacity as i32 <= 0 && self.behaves_as(Behaviour::V2) {
             return fail(libc::EINVAL);
         }
         let path = self.resolve(path, false)?;
         let target = match self.find(&path) {
-            _ if path == PROGRAM_PATH => self.executable.clone().unwrap_or(path),
+            _ if path == PROGRAM_PATH => {
+                let executed = self.executable.as_deref().filter(|it| *it != PROGRAM_PATH);
+                executed.unwrap_or(self.lone_program_path()).into()
+            }
             _ if let Some(target) = self.read_proc_link(&path) => target,
             Ok(Node::Link { target, .. }) => target.into(),
             found => return found.and(fail(libc::EINVAL)),

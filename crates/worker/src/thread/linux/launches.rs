@@ -95,7 +95,8 @@ impl Thread {
                  it; build the program first, and give it to the job with --input"
             ));
         }
-        (!self.are_children_told() && path != PROGRAM_PATH).then(|| {
+        let is_jobs_own = path == PROGRAM_PATH || path == self.lone_program_path();
+        (!self.are_children_told() && !is_jobs_own).then(|| {
             format!(
                 "a child could not run {path}, since the job is one static program; run that file \
                  as the job's program, or from a script"

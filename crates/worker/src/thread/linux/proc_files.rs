@@ -210,7 +210,7 @@ impl Thread {
             "comm" => Some(format!("{name}\n")),
             "cmdline" if process.life == Life::Ended => Some(String::new()),
             "cmdline" => Some(command.map_or_else(
-                || command_line(&Start::of_job(&self.program.job, self.io.me()).args),
+                || command_line(&Start::of_job(self.program, self.io.me()).args),
                 |it| it.line.clone(),
             )),
             "mounts" => Some(MOUNTS.into()),
