@@ -9,6 +9,10 @@ use std::collections::BTreeSet;
 const BRACKETS: [(&str, char, char); 4] =
     [("((", '(', ')'), ("$[", '[', ']'), ("${", '{', '}'), ("[[", '[', ']')];
 
+fn is_break(letter: char) -> bool {
+    !letter.is_ascii_alphanumeric() && letter != '_'
+}
+
 fn has_open_quote(text: &str) -> bool {
     let (mut open, mut letters) = (None, text.chars());
     while let Some(letter) = letters.next() {
@@ -52,14 +56,57 @@ pub fn variables(script: &str) -> BTreeSet<String> {
         if is_sure { code } else { line }
     }));
     let text = code.join("\n");
-    let is_break = |it: char| !it.is_ascii_alphanumeric() && it != '_';
     let plain = text.split('$').skip(1).filter_map(|it| it.split(is_break).next());
     let sums = code.iter().filter_map(|it| {
         Some(it.split_once("let ").filter(|it| !it.0.ends_with(char::is_alphanumeric))?.1)
     });
+    let sums = sums.chain(code.iter().flat_map(|it| assigned_indices(it)));
+    let sums = sums.chain(integers(&text).into_iter().flat_map(|it| assigned_values(&text, it)));
     let bare = BRACKETS.into_iter().flat_map(|it| between(&text, it)).chain(sums);
     let names = plain.chain(bare.flat_map(|it| it.split(is_break)));
     names.filter(|it| !it.is_empty()).map(String::from).collect()
+}
+
+fn after_equals(text: &str) -> Option<&str> {
+    text.strip_prefix('=').or(text.strip_prefix("+=")).filter(|it| !it.starts_with('='))
+}
+
+/// The `I` of each `row[I]=`. One in quotes is a key, and no sum.
+fn assigned_indices(line: &str) -> impl Iterator<Item = &str> {
+    let ends = line.match_indices(']').filter(|(at, _)| after_equals(&line[at + 1..]).is_some());
+    let indices = ends.filter_map(|(end, _)| {
+        let mut depth = 1;
+        let start = line[..end].rfind(|it| {
+            depth += i32::from(it == ']') - i32::from(it == '[');
+            depth == 0
+        })?;
+        Some(&line[start..end])
+    });
+    indices.filter(|it| !it.contains(['"', '\'']))
+}
+
+/// The names that are declared with `-i`. Whatever is assigned to one of them is a sum.
+fn integers(text: &str) -> BTreeSet<&str> {
+    let names = text.split(['\n', ';', '&', '|']).flat_map(|command| {
+        let words = command.split_whitespace();
+        let words = words.skip_while(|it| !["declare", "local", "typeset"].contains(it)).skip(1);
+        let has_flag =
+            words.clone().take_while(|it| it.starts_with('-')).any(|it| it.contains('i'));
+        words.filter(move |_| has_flag).filter_map(|it| it.split(is_break).next())
+    });
+    names.filter(|it| !it.is_empty()).collect()
+}
+
+/// The word after each `name=`.
+fn assigned_values<'a>(text: &'a str, name: &'a str) -> impl Iterator<Item = &'a str> {
+    let before = text.match_indices(name).map(|(at, _)| &text[..at]);
+    before.filter(|it| it.chars().next_back().is_none_or(is_break)).filter_map(|before| {
+        let rest = after_equals(&text[before.len() + name.len()..])?;
+        match rest.strip_prefix(['"', '\'']) {
+            Some(quoted) => quoted.split(['"', '\'', '\n']).next(),
+            None => rest.split([' ', '\t', '\n', ';', '&', '|']).next(),
+        }
+    })
 }
 
 /// Each stretch from a `start` to the bracket that closes it.
@@ -92,6 +139,12 @@ fn a_variable_is_found_wherever_the_shell_reads_it() {
         "echo ${all:0:X}",
         "echo ${#X}",
         "let y=X+1",
+        "row[X]=a",
+        "row[X + all[1]]+=a",
+        "row=([X]=a)",
+        "declare -i n=X+1",
+        "f() { local -r -i m=1 n='1 + X'; }",
+        "typeset -gi n\nn+=X",
         "[[ X -gt 1 ]]",
         "echo ${A} ${B:- # $X}",
         "echo \"${A} `echo \"run #$X\"`\"",
@@ -101,9 +154,16 @@ fn a_variable_is_found_wherever_the_shell_reads_it() {
     ] {
         assert!(variables(script).contains("X"), "{script}");
     }
-    for script in
-        ["# it's $X\n  # $X", "echo 'a' # $X", "echo ${A} ${B_1} # $X", "echo $((1)) X ${Y} X $XY"]
-    {
+    for script in [
+        "# it's $X\n  # $X",
+        "echo 'a' # $X",
+        "echo ${A} ${B_1} # $X",
+        "echo $((1)) X ${Y} X $XY",
+        "row[1]=X; ls [X] # row[X]=a",
+        "keys['X']=a",
+        "declare -i n=1; echo X; an=X; n=2 run X",
+        "declare -r n=X",
+    ] {
         assert!(!variables(script).contains("X"), "{script}");
     }
 }
