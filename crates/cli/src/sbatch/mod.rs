@@ -68,6 +68,14 @@ fn give_to_interpreter(launch: &mut Launch, path: PathBuf, text: &str) {
     launch.program = interpreter.into();
 }
 
+/// On some systems `/bin/sh` is Bash too.
+fn is_for_bash(text: &str) -> bool {
+    let Some((interpreter, argument)) = image::shebang(text.as_bytes()) else { return false };
+    let words = interpreter.split_whitespace().chain(argument.unwrap_or("").split_whitespace());
+    let mut names = words.map(PathBuf::from).chain(Path::new(interpreter).canonicalize());
+    names.any(|it| it.ends_with("bash"))
+}
+
 /// A script has no one encoding, and only its comments are likely to be other than ASCII.
 fn read_script(path: &Path) -> Option<String> {
     let (mut file, mut bytes) =
@@ -181,6 +189,10 @@ impl Script<'_> {
             let has_option = calls.any(|rest| rest.trim_start().starts_with('-'));
             drop(calls);
             ensure!(!has_option, "srun takes no options here; remove them");
+            ensure!(
+                is_for_bash(self.text),
+                "srun works only in Bash here; remove it, or begin the script with #!/bin/bash"
+            );
             self.set(SRUN.0, SRUN.1);
         }
         Ok(())
@@ -320,6 +332,20 @@ mod tests {
         let (launch, _) = launch_of(lines, flags, Given { cpus: true, ranks: false }).unwrap();
         assert_eq!((launch.cpus, launch.batch.reserve_bytes), (1, Some(1 << 29)));
         assert_eq!(names.map(|it| variable(&launch, it).unwrap()), ["x", "1", "7", "1"]);
+    }
+
+    #[test]
+    fn srun_is_refused_where_it_would_not_be_found() {
+        let run_by = |interpreter| {
+            let text = format!("#!{interpreter}\n#SBATCH -c 1\nsrun seq 3 | sort\n");
+            honour(&text, &mut Launch::new("job.sh"), Given::default())
+        };
+        for other in ["/bin/dash", "/usr/bin/env zsh"] {
+            assert!(run_by(other).unwrap_err().to_string().contains("#!/bin/bash"));
+        }
+        for bash in ["/bin/bash -l", "/usr/bin/env bash", "/usr/bin/env -S bash -e"] {
+            run_by(bash).unwrap();
+        }
     }
 
     #[test]
