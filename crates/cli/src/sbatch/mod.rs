@@ -335,6 +335,13 @@ mod tests {
     }
 
     #[test]
+    fn a_launcher_in_a_comment_is_not_used() {
+        for blank in [' ', '\t'] {
+            plain(&format!("#SBATCH -n 4\n./solver{blank}# it once needed mpirun")).unwrap();
+        }
+    }
+
+    #[test]
     fn srun_is_refused_where_it_would_not_be_found() {
         let run_by = |interpreter| {
             let text = format!("#!{interpreter}\n#SBATCH -c 1\nsrun seq 3 | sort\n");

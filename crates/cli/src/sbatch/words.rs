@@ -31,7 +31,8 @@ pub fn without_comment(line: &str) -> &str {
     if is_blank_or_comment(line) {
         return "";
     }
-    let mut marks = line.match_indices(" #").map(|(at, _)| &line[..at]);
+    let mut marks =
+        line.match_indices('#').filter_map(|(at, _)| line[..at].strip_suffix([' ', '\t']));
     marks.find(|it| !has_open_quote(it)).unwrap_or(line)
 }
 
