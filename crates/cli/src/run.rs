@@ -118,6 +118,7 @@ struct Every(Option<Duration>);
 impl Args {
     pub fn run(mut self) -> Result<u8> {
         check_unambiguous(&Vec::from_iter(env::args_os()), &self.program, &self.args)?;
+        check_no_descriptor(&self.args)?;
         let urls = self.inputs.extract_if(.., |it| it.to_str().is_some_and(Url::is_meant_by));
         let remote_inputs: Result<_, _> =
             urls.map(|it| it.to_string_lossy().parse::<Url>()).collect();
@@ -359,6 +360,22 @@ fn check_unambiguous(words: &[OsString], program: &Path, args: &[String]) -> Res
         "a flag after {0} is ambiguous; write `tidewater run FLAGS {0} -- ARGUMENTS`",
         program.display()
     );
+    Ok(())
+}
+
+/// A shell makes `<(command)` a path to a descriptor of this process. In the job, that would pass for absent.
+/// This must come before any file is opened.
+fn check_no_descriptor(args: &[String]) -> Result<()> {
+    // A word with blanks may be a script, which means descriptors of its own.
+    for word in args.iter().filter(|it| !it.contains(char::is_whitespace)) {
+        let split = ["/dev/fd/", "/proc/self/fd/"].into_iter().find_map(|it| word.rsplit_once(it));
+        let number = split.and_then(|(_, number)| number.parse::<u32>().ok()).filter(|&it| it > 2);
+        ensure!(
+            !number.is_some_and(|it| Path::new(&format!("/proc/self/fd/{it}")).is_symlink()),
+            "{word} names a descriptor that is open only here, as <(COMMAND) does; use a file or \
+             --stdin, or run the whole line in the job, with `tidewater run bash -- -c '...'`"
+        );
+    }
     Ok(())
 }
 
