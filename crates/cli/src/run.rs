@@ -8,7 +8,7 @@ use crate::{follow, is_broken_pipe, results, sbatch, show, stdin};
 use anyhow::{Context, Result, ensure};
 use std::{
     collections::BTreeMap,
-    env,
+    env::{self, VarError},
     ffi::OsString,
     fs::Permissions,
     io,
@@ -397,7 +397,10 @@ fn parse_variable(text: &str) -> Result<(String, String), String> {
         Some((name, value)) => Ok((name.into(), value.into())),
         None => match env::var(text) {
             Ok(value) => Ok((text.into(), value)),
-            Err(_) => Err(format!("{text} is not set here; write {text}=VALUE")),
+            Err(VarError::NotPresent) => Err(format!("{text} is not set here; write {text}=VALUE")),
+            Err(VarError::NotUnicode(_)) => {
+                Err(format!("the value of {text} is not UTF-8; write {text}=VALUE"))
+            }
         },
     }
 }

@@ -42,6 +42,8 @@ class Executor(RemoteExecutor):  # type: ignore[misc]
     def __post_init__(self) -> None:
         self.next_seconds_between_status_checks = SECONDS_BETWEEN_CHECKS
         self._runs: dict[Any, subprocess.Popen[bytes]] = {}
+        for name in flags.not_utf8(os.environ):
+            self.logger.warning(f"Jobs do not get the variable {name!a}, since it is not UTF-8.")
 
     def run_job(self, job: Any) -> None:
         if not shutil.which("tidewater"):

@@ -2,6 +2,7 @@
 
 import json
 import math
+import os
 import shlex
 import subprocess
 from collections.abc import Collection, Iterable, Mapping
@@ -51,7 +52,14 @@ def for_threads(threads: int, others: Collection[str]) -> list[str]:
     return [f"--cpus={min(threads, most_cpus())}"]
 
 
-def for_variables(names: Iterable[str]) -> list[str]:
+def not_utf8(variables: Mapping[str, str]) -> list[str]:
+    """The names of those that no job can be given."""
+    lines = {name: os.fsencode(f"{name}={value}") for name, value in variables.items()}
+    return [name for name, line in lines.items() if line.decode(errors="ignore").encode() != line]
+
+
+def for_variables(variables: Mapping[str, str]) -> list[str]:
     """Only names are given, so no value shows in a list of processes. The client's own settings stay behind."""
-    passed = [f"--env={name}" for name in names if not name.startswith("TIDEWATER_")]
+    unfit = not_utf8(variables)
+    passed = [f"--env={name}" for name in variables if not name.startswith("TIDEWATER_") and name not in unfit]
     return passed + [f"--env={name}={OWN_SCRATCH}" for name in SCRATCH_VARIABLES]
