@@ -8,7 +8,7 @@ use crate::{follow, is_broken_pipe, results, sbatch, show, stdin};
 use anyhow::{Context, Result, ensure};
 use std::{
     collections::BTreeMap,
-    env,
+    env::{self, VarError},
     ffi::OsString,
     fs::Permissions,
     io,
@@ -118,6 +118,7 @@ struct Every(Option<Duration>);
 impl Args {
     pub fn run(mut self) -> Result<u8> {
         check_unambiguous(&Vec::from_iter(env::args_os()), &self.program, &self.args)?;
+        check_no_descriptor(&self.args)?;
         let urls = self.inputs.extract_if(.., |it| it.to_str().is_some_and(Url::is_meant_by));
         let remote_inputs: Result<_, _> =
             urls.map(|it| it.to_string_lossy().parse::<Url>()).collect();
@@ -362,6 +363,22 @@ fn check_unambiguous(words: &[OsString], program: &Path, args: &[String]) -> Res
     Ok(())
 }
 
+/// A shell makes `<(command)` a path to a descriptor of this process. In the job, that would pass for absent.
+/// This must come before any file is opened.
+fn check_no_descriptor(args: &[String]) -> Result<()> {
+    // A word with blanks may be a script, which means descriptors of its own.
+    for word in args.iter().filter(|it| !it.contains(char::is_whitespace)) {
+        let split = ["/dev/fd/", "/proc/self/fd/"].into_iter().find_map(|it| word.rsplit_once(it));
+        let number = split.and_then(|(_, number)| number.parse::<u32>().ok()).filter(|&it| it > 2);
+        ensure!(
+            !number.is_some_and(|it| Path::new(&format!("/proc/self/fd/{it}")).is_symlink()),
+            "{word} names a descriptor that is open only here, as <(COMMAND) does; use a file or \
+             --stdin, or run the whole line in the job, with `tidewater run bash -- -c '...'`"
+        );
+    }
+    Ok(())
+}
+
 fn parse_every(text: &str) -> Result<Every, ParseUnitError> {
     (text != "never").then(|| parse_duration(text)).transpose().map(Every)
 }
@@ -380,7 +397,10 @@ fn parse_variable(text: &str) -> Result<(String, String), String> {
         Some((name, value)) => Ok((name.into(), value.into())),
         None => match env::var(text) {
             Ok(value) => Ok((text.into(), value)),
-            Err(_) => Err(format!("{text} is not set here; write {text}=VALUE")),
+            Err(VarError::NotPresent) => Err(format!("{text} is not set here; write {text}=VALUE")),
+            Err(VarError::NotUnicode(_)) => {
+                Err(format!("the value of {text} is not UTF-8; write {text}=VALUE"))
+            }
         },
     }
 }
