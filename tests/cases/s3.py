@@ -37,7 +37,8 @@ class S3Server:
     def start(self) -> None:
         words = ["--config=", f"--addr=127.0.0.1:{self.port}", f"--auth-key={self.key_id},{self.secret}", *self._tls]
         with open(SCRATCH / "s3.log", "a") as log:
-            self.process = subprocess.Popen(["rclone", "serve", "s3", *words, self.bucket.parent], stdout=log, stderr=log)
+            # It can listen before it handles the SIGHUP of `refresh`, which would kill it.
+            self.process = subprocess.Popen(["nohup", "rclone", "serve", "s3", *words, self.bucket.parent], stdout=log, stderr=log)
         if not until(self._is_listening, 30):
             cannot_tell("the S3 server did not start")
 
