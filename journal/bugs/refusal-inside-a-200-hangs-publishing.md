@@ -10,4 +10,4 @@
 
 **Test.** `tests/cases/connectors/refusal-inside-a-200-hangs-publishing.py`, and `an_error_inside_a_success_is_judged_by_its_code`.
 
-**Cost.** An unknown code counts as a refusal, unless it has one of the words of an outage or of throttling.
+**Cost.** A refusal with an unknown code is still repeated for ever, though `jobs` now shows the code. [Taking it for final was worse](outage-inside-a-200-passes-for-a-refusal.md).

@@ -29,9 +29,6 @@ const THROTTLING: [&str; 7] = [
     "ThroughputExceeded",
     "BandwidthLimitExceeded",
 ];
-/// Parts of the codes that come with a status of 500 or more, where there is a status to go by.
-const OUTAGE: [&str; 6] =
-    ["Internal", "Unavailable", "Timeout", "TimedOut", "Busy", "NotInitialized"];
 
 static TLS: LazyLock<rustls::ClientConfig> = LazyLock::new(|| {
     let mut roots = rustls::RootCertStore::empty();
@@ -142,6 +139,7 @@ impl Rejection {
     }
 
     /// S3 may send the status 200 before it knows the outcome. The code then says which status was meant.
+    /// One that is not known to be a refusal may pass, so it counts as the server's own failure.
     fn inside_a_success(document: &[u8]) -> Option<Self> {
         #[derive(serde::Deserialize)]
         enum Document {
@@ -150,14 +148,14 @@ impl Rejection {
         let Document::Error {} = quick_xml::de::from_reader(document).ok()?;
         let code = code_in(document);
         let status = match &*code {
-            _ if code.is_empty() || OUTAGE.iter().any(|word| code.contains(word)) => {
-                StatusCode::INTERNAL_SERVER_ERROR
+            "EntityTooLarge" | "EntityTooSmall" | "InvalidPart" | "InvalidPartOrder" => {
+                StatusCode::BAD_REQUEST
             }
             "AccessDenied" => StatusCode::FORBIDDEN,
             "NoSuchUpload" | "NoSuchKey" | "NoSuchBucket" => StatusCode::NOT_FOUND,
             "ConditionalRequestConflict" => StatusCode::CONFLICT,
             "PreconditionFailed" => StatusCode::PRECONDITION_FAILED,
-            _ => StatusCode::BAD_REQUEST,
+            _ => StatusCode::INTERNAL_SERVER_ERROR,
         };
         Some(Self { status, code, has_request_id: false, skew_s: 0 })
     }
@@ -213,9 +211,7 @@ fn an_error_inside_a_success_is_judged_by_its_code() {
         let rejection = Rejection::inside_a_success(body.as_bytes()).unwrap();
         (rejection.status.as_u16(), rejection.is_temporary())
     };
-    for passing in
-        ["InternalError", "ServiceUnavailable", "SlowDown", "KMS.ThrottlingException", ""]
-    {
+    for passing in ["InternalError", "UnknownError", "SlowDown", "KMS.ThrottlingException", ""] {
         assert!(judge(passing).1, "{passing}");
     }
     let refusals = ["AccessDenied", "NoSuchUpload", "PreconditionFailed", "EntityTooSmall"];

@@ -1,0 +1,13 @@
+# An outage inside a 200 passed for a refusal
+
+**How it showed.** S3 answered the completion of an upload with status 200 and `UnknownError` in the body. After one such reply, the upload was completed without its condition, over another writer's object. After several, the finished job failed. No release had this.
+
+**Found by.** An independent test.
+
+**Cause.** [An earlier fix](refusal-inside-a-200-hangs-publishing.md) took any unknown code there for a 400. A refused request is repeated without its condition, in case the server has no conditional writes.
+
+**Fix.** Only the codes that are known to be refusals are final. Any other counts as a 500, and the request is repeated as it was.
+
+**Test.** `tests/cases/connectors/outage-inside-a-200-drops-the-condition.py`, and `outage-inside-a-200-fails-a-job.py` beside it.
+
+**Cost.** A refusal with another code makes its job wait, and `jobs` shows the code.
