@@ -6,8 +6,8 @@
 
 **Cause.** One attempt asked for all the pages, and the next began at the first.
 
-**Fix.** A later page is tried again where it is, until the listing has got no further for 60 s.
+**Fix.** A later page is tried again where it is, until the listing has got no further for 2 s.
 
 **Test.** `tests/cases/connectors/throttled-listing-never-ends.py`.
 
-**Cost.** Meanwhile `jobs` says that a node has not answered, and not the store's code. A submission whose later page is throttled is admitted after 9 s, as with a slow store.
+**Cost.** A page that is throttled for longer still makes the listing begin again. [Trying it for 60 s held up other listings](throttled-page-holds-up-other-listings.md).

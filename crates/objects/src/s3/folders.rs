@@ -44,8 +44,7 @@ impl S3Object {
     async fn is_a_folder(&self) -> Result<bool> {
         let (wanted, mut token) = (format!("{}/", self.url.path()), None);
         for _ in 0..MOST_PAGES {
-            let next = || self.page("delimiter=%2F&", token.as_deref());
-            let page = if token.is_some() { next().await } else { with_retries(next).await }?;
+            let page = with_retries(|| self.page("delimiter=%2F&", token.as_deref())).await?;
             if page.common_prefixes.iter().any(|it| it.prefix == wanted) {
                 return Ok(true);
             }

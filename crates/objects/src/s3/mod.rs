@@ -3,7 +3,7 @@
 mod folders;
 mod pages;
 
-use crate::http::{Connector, LONGEST_SILENCE, Rejection};
+use crate::http::{Connector, Rejection};
 use crate::{Listing, Result};
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -20,7 +20,8 @@ use reqwest::Method;
 use reqwest::header::{CONTENT_LENGTH, IF_MATCH, IF_NONE_MATCH};
 use std::collections::BTreeSet;
 use std::error::Error;
-use std::{ops::Range, sync::Arc, time::Instant};
+use std::time::{Duration, Instant};
+use std::{ops::Range, sync::Arc};
 use tidewater_model::objects::{
     Displaced, Draft, Found, Object, Placed, S3Config, StoreError, Url, Writer,
 };
@@ -35,6 +36,8 @@ const MOST_PAGES: usize = 2000;
 const LONGEST_CAUSE: usize = 300;
 /// Their pauses add up to about a second.
 const MOST_RETRIES: usize = 7;
+/// It is short because a listing keeps one of the few turns that its tenant has on the node.
+const RETRY_A_PAGE_FOR: Duration = Duration::from_secs(2);
 
 pub struct S3Object {
     bucket: AmazonS3,
@@ -88,7 +91,14 @@ impl S3Object {
         let (mut found, mut token) = (Listing::default(), None);
         let mut last_mark: Option<Object> = None;
         for _ in 0..MOST_PAGES {
-            let page = self.page("", token.as_deref()).await?;
+            // To give up a later page is to lose the earlier ones.
+            let began = Instant::now();
+            let tries_again = |why: &StoreError| {
+                matches!(why, StoreError::Unavailable(_))
+                    && token.is_some()
+                    && began.elapsed() < RETRY_A_PAGE_FOR
+            };
+            let page = crate::retry(|| self.page("", token.as_deref()), tries_again).await?;
             for entry in page.contents {
                 if !entry.key.starts_with(self.url.path()) {
                     return Err(self.refused("the store lists keys that lie elsewhere"));
@@ -119,25 +129,15 @@ impl S3Object {
         Err(self.refused(&format!("its listing has more than {MOST_PAGES} pages")))
     }
 
-    /// Each of the `options` ends in `&`. To give up a later page is to lose the earlier ones, so that is tried for as long as
-    /// a silent server would be waited for.
+    /// Each of the `options` ends in `&`.
     async fn page(&self, options: &str, token: Option<&str>) -> Result<Page> {
         let encode = |text| utf8_percent_encode(text, NON_ALPHANUMERIC);
         let from = token.map_or(String::new(), |it| format!("continuation-token={}&", encode(it)));
         let (bucket, prefix) = (self.bucket_name(), encode(self.url.path()));
         let target = format!("{bucket}?{from}{options}list-type=2&prefix={prefix}");
-        let attempt = || async {
-            Page::parse(&self.send(Method::GET, &target).await?).ok_or_else(|| {
-                StoreError::Unavailable(format!("{}: the store's reply is not a listing", self.url))
-            })
-        };
-        let began = Instant::now();
-        crate::retry(attempt, |why| {
-            matches!(why, StoreError::Unavailable(_))
-                && token.is_some()
-                && began.elapsed() < LONGEST_SILENCE
+        Page::parse(&self.send(Method::GET, &target).await?).ok_or_else(|| {
+            StoreError::Unavailable(format!("{}: the store's reply is not a listing", self.url))
         })
-        .await
     }
 
     /// A request that `object_store` cannot make. It has no body.
