@@ -6,8 +6,8 @@
 
 **Cause.** A refusal, or a hidden name, counted only if no node that was asked had been silent.
 
-**Fix.** A silent node that no other can reach has no say, as one that is down has none. It is still asked, last, since it may be the only one that can do the work. Any other node's silence is still waited out.
+**Fix.** A silent node that no other can reach has no say about a hidden name in S3, if a node that finds it hidden may write there. It is still asked, last, since it may be the only one that can do the work. Any other node's silence is still waited out.
 
 **Test.** `tests/cases/connectors/undialled-node-stops-an-arrays-publishing.py`.
 
-**Cost.** If only such a node may use the store, and the leader cannot reach it either, the others' refusal fails the job.
+**Cost.** A refusal still waits for that node. [Discounting it there failed jobs](passing-cut-lets-refused-nodes-fail-a-job.md).

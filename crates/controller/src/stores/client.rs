@@ -111,11 +111,11 @@ impl<'a> StoreClient<'a> {
         nodes.sort_by_key(|node| suspects.get(node));
         let (mut refusals, mut fault, mut silence, mut out_of_reach) =
             (Vec::new(), None, None, None);
-        let (mut hidden, mut unmounted, mut lacks_chunk) = (0, None, false);
+        let (mut hidden, mut unmounted, mut lacks_chunk) = (Vec::new(), None, false);
         for node in nodes.into_iter().take(if is_shared { usize::MAX } else { MOST_OPINIONS }) {
             let error = match self.ask(&node, url, op).await {
                 Some(Ok(StoreReply::Found(Found::Hidden))) => {
-                    hidden += 1;
+                    hidden.push(node);
                     continue;
                 }
                 // It may be cut off from the replicas. In a shared folder the file begins again, so that one node writes it.
@@ -148,7 +148,6 @@ impl<'a> StoreClient<'a> {
                 None if is_shared && matches!(op, StoreOp::PutPart { .. }) => {
                     return Err(StoreError::Missing(url.clone()));
                 }
-                // Like one that is down, it has no say.
                 None if self.is_out_of_reach(&node) => out_of_reach = Some(no_answer(&node, url)),
                 None => silence = Some(no_answer(&node, url)),
                 Some(why @ StoreError::Node(_)) => fault = Some(why),
@@ -157,20 +156,30 @@ impl<'a> StoreClient<'a> {
                 Some(refusal) => refusals.push(refusal),
             }
         }
-        if silence.is_none() && hidden > usize::from(fault.is_some()) {
+        if silence.is_none()
+            && hidden.len() > usize::from(fault.is_some())
+            && (out_of_reach.is_none() || self.is_admitted(&hidden[0], url).await)
+        {
             return Ok(StoreReply::Found(Found::Hidden));
         }
         if lacks_chunk && refusals.len() < 2 {
             return Ok(StoreReply::NoChunk);
         }
-        let fault = fault.or(unmounted);
+        // The store may admit only the node that is out of reach, and a refusal is final.
+        let (fault, silence) = (fault.or(unmounted), silence.or(out_of_reach));
         let is_agreed = silence.is_none() && (refusals.len() > 1 || fault.is_none());
         let unavailable = match fault {
             Some(unmounted @ StoreError::Unmounted(_)) => unmounted,
             Some(fault) => StoreError::Unavailable(fault.to_string()),
-            None => out_of_reach.unwrap_or_else(|| StoreError::Node("no node is up".into())),
+            None => StoreError::Node("no node is up".into()),
         };
         Err(refusals.pop().filter(|_| is_agreed).or(silence).unwrap_or(unavailable))
+    }
+
+    /// S3 hides every name from a node that it does not admit, so that is told by beginning an upload.
+    async fn is_admitted(&self, node: &str, url: &Url) -> bool {
+        url.bucket().is_some()
+            && matches!(self.ask(node, url, &StoreOp::Prepare).await, Some(Ok(_)))
     }
 
     /// `None` if the node does not answer, in which case it may still act.
