@@ -232,7 +232,10 @@ fn await_listing(
 ) -> Result<()> {
     let reads_s3 = launch.remote_inputs.iter().any(|it| it.bucket().is_some());
     if job.awaits_listing && reads_s3 && launch.batch.after.is_empty() {
-        show::note(format_args!("waiting for the store to list the inputs of job {}", job.id));
+        show::note(format_args!(
+            "waiting until the inputs of job {} are listed; `tidewater jobs` says why",
+            job.id
+        ));
         while !canceller.watch(job.id)? && client.job(job.id)?.awaits_listing {
             std::thread::sleep(Duration::from_millis(200));
         }

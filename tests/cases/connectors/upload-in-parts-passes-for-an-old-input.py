@@ -7,11 +7,11 @@ input only after `run --detach` has returned. The store is silent until the job 
 `run` returned with the object unlisted, and the late listing went by `Last-Modified`, so the job succeeded on the later object."""
 
 import os
+import subprocess
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
 
-from rig import Cluster, missed, until, verdict
+from rig import BIN, SCRATCH, Cluster, cannot_tell, verdict
 from s3 import Proxy, S3Server
 from store_cases import CONTROL, allowing
 
@@ -23,13 +23,20 @@ with allowing(Cluster(nodes=2), proxy.endpoint) as cluster:
         (answers if head.startswith("HEAD") else is_replaced).wait() and None
     )
     began = time.time()
-    run = ThreadPoolExecutor().submit(
-        cluster.detach, "--input=s3://bucket/table", "cat", "--", "table"
+    run = subprocess.Popen(
+        [BIN, "run", "--detach", "--input=s3://bucket/table", "cat", "--", "table"],
+        env=os.environ | {"TIDEWATER_CONFIG": str(cluster.config)},
+        cwd=SCRATCH,
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        text=True,
     )
-    until(lambda: cluster.listing("jobs"), 60) or missed("the job was not admitted")
-    if not wait([run], 3).done:
+    # This reads until `run` says that it waits, or exits.
+    if any("waiting until the inputs" in line for line in run.stderr):
         answers.set()
-    job = run.result()
+    out, err = run.communicate(timeout=120)
+    job = out.strip() or cannot_tell(f"the job was not accepted: {err}")
     server.put("table", b"a later version\n")
     if not CONTROL:
         os.utime(server.bucket / "table", (began, began))
