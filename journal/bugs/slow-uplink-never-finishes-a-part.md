@@ -10,4 +10,4 @@
 
 **Test.** `tests/cases/connectors/slow-uplink-never-finishes-a-part.py`, and `a_request_that_has_stopped_is_given_up`.
 
-**Cost.** A server that falls silent after a slow body is given up later. The leader still gives a call 15 minutes, which 16 parts pass below about 1.2 Mbit/s. That is a known issue.
+**Cost.** A server that falls silent after a slow body is given up later. The leader still gives a call 15 minutes, which 16 parts pass below about 1.2 Mbit/s. And a small body is in the buffer at once, so many of those still time out together, as `slow-uplink-gives-up-small-files.py` shows. Both are known issues.
