@@ -180,8 +180,10 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [`--overwrite` redirects a link to an input](bugs/overwrite-redirects-a-link-to-an-input.md)
 - [`--time` counted waits for the cluster](bugs/time-limit-counts-a-silent-node.md)
 - [`--time` counted work that a crash had undone](bugs/time-limit-counts-redone-work.md)
+- [`<(command)` as an argument passed for absent](bugs/process-substitution-passes-for-absent.md)
 - [`realpath` did not resolve `/job`](bugs/job-does-not-resolve-to-the-working-folder.md)
 - [`rm -rf /job` emptied the user's folder](bugs/rm-of-job-removes-the-users-files.md)
+- [`srun` was not found in a batch script for `sh`](bugs/srun-is-not-found-outside-bash.md)
 - [A `-ffast-math` program's answer depended on where it ran](bugs/fast-math-depends-on-placement.md)
 - [0.3.0's fetch dropped results in silence](bugs/older-fetch-drops-results-in-silence.md)
 - [`--overwrite` left an earlier job's file stale](bugs/overwrite-leaves-an-earlier-jobs-file-stale.md)
@@ -190,6 +192,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A backup by hard links fails a job](bugs/backup-by-links-fails-a-job.md)
 - [A backup that was restored at new addresses never got a leader](bugs/restore-at-a-new-address.md)
 - [A bare mount point on FUSE was taken for the FUSE mount](bugs/inner-fuse-mount-is-taken-for-the-outer.md)
+- [A batch script lost a variable that it used in an index or under `declare -i`](bugs/batch-scripts-index-loses-its-variable.md)
 - [A batch script's `TMPDIR` held its user's files](bugs/slurm-scripts-tmpdir-is-not-its-own.md)
 - [A batch script had no TMPDIR](bugs/slurm-script-has-no-tmpdir.md)
 - [A batch script lost variables that it named](bugs/slurm-script-loses-named-variables.md)
@@ -220,6 +223,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A child's last line was lost if it had no newline](bugs/unfinished-line-is-lost.md)
 - [A cluster of one machine never checkpointed again once it had known a second](bugs/single-machine-never-again.md)
 - [A command could abort as it exited](bugs/run-aborts-as-it-exits.md)
+- [A comment after a tab had a batch script refused](bugs/comment-after-a-tab-refuses-a-script.md)
 - [A controller crashed when it could not start a kernel thread](bugs/controller-panics-without-a-process-id.md)
 - [A controller that reached itself at a translated address counted its disk twice](bugs/translated-address-counts-a-disk-twice.md)
 - [A controller that slept for two weeks deleted every ended job as it woke](bugs/sleeping-controller-forgets-jobs.md)
@@ -361,6 +365,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A locked append is taken for a rewrite (open)](bugs/locked-append-is-taken-for-a-rewrite.md)
 - [A lone controller's disk is the only copy](bugs/lone-controllers-disk-is-the-only-copy.md)
 - [A lone replacement head answered for the cluster](bugs/lone-replacement-answers-for-the-cluster.md)
+- [A lone static program missed the files beside it](bugs/static-program-misses-the-file-beside-it.md)
 - [A lone thread stayed on too small a node](bugs/lone-thread-stays-on-a-small-node.md)
 - [A long log killed its worker](bugs/long-log-kills-the-worker.md)
 - [A long message to itself killed a thread's worker](bugs/long-message-to-itself-kills-the-worker.md)
@@ -419,6 +424,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A parent that could not be listed failed a publishing](bugs/unreadable-parent-fails-publishing.md)
 - [A parent waited ten seconds for a child that had ended](bugs/parent-waits-for-a-silent-child.md)
 - [A partly suspended ring crawls](bugs/partly-suspended-ring-crawls.md)
+- [A passing cut let refused nodes fail a job](bugs/passing-cut-lets-refused-nodes-fail-a-job.md)
 - [A path could go through what was no folder](bugs/paths-through-what-is-no-folder.md)
 - [A pause of the controller made an allocation fail](bugs/outage-leaves-mail-in-the-quota.md)
 - [A pinned thread was moved off a cramped node in vain](bugs/pinned-thread-is-evicted-in-vain.md)
@@ -458,6 +464,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A remote input's key was only a link](bugs/result-below-a-key-is-published-elsewhere.md)
 - [A removed job's credentials stay in the catalog's files](bugs/secrets-linger-in-the-catalog.md)
 - [A rename left a file's time of change](bugs/rename-leaves-the-change-time.md)
+- [A renamed folder leaves behind a file whose name has a control character](bugs/renamed-folder-leaves-its-icon-behind.md)
 - [A replaced head that came back threw its successor out of etcd](bugs/replaced-head-evicts-its-successor.md)
 - [A replay gave back the storage that was kept for a result](bugs/replay-returns-a-results-reserve.md)
 - [A replay that strayed went unnoticed once its receiver had ended](bugs/stray-replay-unnoticed.md)
@@ -556,6 +563,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A tenant that wrote on the shared page made its worker panic](bugs/filled-page-panics-a-worker.md)
 - [A tenant's neighbour paid for its checkpoints](bugs/neighbour-pays-for-checkpoints.md)
 - [A tenant's waiting submissions kept it from cancelling a job](bugs/waiting-submissions-hold-up-a-cancel.md)
+- [A test killed its own S3 server](bugs/test-kills-its-s3-server.md)
 - [A thread kept moving among equally crowded nodes](bugs/thread-tours-crowded-nodes.md)
 - [A thread landed on a node after `drain` had returned](bugs/thread-lands-on-a-drained-node.md)
 - [A thread of 16 MiB wrote a checkpoint of 600 MiB](bugs/checkpoint-past-memory.md)
@@ -569,6 +577,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A thread whose offer was never answered took no more checkpoints](bugs/offer-is-never-answered.md)
 - [A thread's CPU clock counted other tenants' time](bugs/cpu-clock-counts-other-tenants-time.md)
 - [A throttled listing never ended](bugs/throttled-listing-never-ends.md)
+- [A throttled page held up other listings](bugs/throttled-page-holds-up-other-listings.md)
 - [A timer gave up a living thread's last lines](bugs/timer-gives-up-a-living-threads-lines.md)
 - [A touched marker was not published](bugs/touched-marker-is-not-published.md)
 - [A typed path named another input, and a walk found inputs twice](bugs/typed-path-names-another-input.md)
@@ -641,6 +650,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [An old static program had no clock](bugs/old-static-program-has-no-clock.md)
 - [An older array's clashing names, after an upgrade (open)](bugs/old-arrays-names-after-an-upgrade.md)
 - [An older cluster ignored a job's options](bugs/older-cluster-drops-a-jobs-options.md)
+- [An outage inside a 200 passed for a refusal](bugs/outage-inside-a-200-passes-for-a-refusal.md)
 - [An outage was owed to one tenant](bugs/an-outage-is-owed-to-one-tenant.md)
 - [An rpath in a response file made a program that crashed before `main`](bugs/rpath-in-a-response-file-crashes-the-program.md)
 - [An upgrade renamed half of an array's dot files](bugs/upgrade-renames-half-an-arrays-files.md)
@@ -769,6 +779,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [One task that passed the storage limit ended its whole array](bugs/one-task-past-the-storage-limit-ends-its-array.md)
 - [One throttled prefix held up the whole bucket](bugs/throttled-prefix-stops-the-whole-bucket.md)
 - [One upload under many names filled a node](bugs/checksums-repeat-for-each-name.md)
+- [One variable that was not UTF-8 failed every Snakemake rule](bugs/variable-in-latin-1-fails-every-rule.md)
 - [OpenMP waited for ever for a checkpoint that it did not need](bugs/openmp-outgrows-the-disks.md)
 - [Output that could not be stored held up other tenants'](bugs/unstorable-output-starves-others.md)
 - [Output whose sync had failed was later counted as a copy](bugs/failed-sync-is-trusted.md)

@@ -12,5 +12,8 @@ Each request of the enrolment has its own 6 s.
 
 **Cost.** None was measured. A member that waits for a quorum sends a second read, and warns once that it is still waiting for etcd.
 
-**Test.** `tests/cases/record/slow-etcd-member-keeps-a-restarted-one-out.py`. It also passed with syncs of 0.75 and 1.5 s. No test shows the shared deadline alone.
-Simply waiting 120 s for the vote, in place of 40 s, was wrong: the old code passed that once. So the case gives the member 30 s to start its etcd, and then 120 s to vote.
+**What is left.** An independent test saw the new learner's etcd end with "error validating peerURLs" in 4 runs of 13, and the enrolment begin again. It had been given a list of members without itself.
+Coming back took 11 to 30 s, and once over 40. Waiting until the voters list the new member is left to try.
+
+**Test.** `tests/cases/record/slow-etcd-member-keeps-a-restarted-one-out.py` always failed before, and still does in some runs, so it is still expected to fail.
+A version that waited 120 s for the vote hid that race, and was dropped. No test shows the shared deadline alone.

@@ -14,6 +14,7 @@ A fatal error and a panic's report take the same way, or they would keep a broke
 **Cost.** One kernel thread. SIGKILL loses what is queued, which is next to nothing while the reader keeps up.
 
 **Still open.** A log file on a disk that hangs blocks as before, and so does etcd's own log. A leader that is blocked does not give up its term.
+On SIGTERM, one whose log is unread waits 5 s for it first: an independent test measured a gap of 7.1 to 7.6 s in submissions, against 2.1 s.
 
 **Test.** `stalled-log-stops-the-leader.py`, `stalled-log-hangs-a-nodes-checkpoints.py` and `stalled-log-keeps-its-lines.py` in `tests/cases/guards`, and the test in `cli::log`.
 The first two now wait 120 s and 240 s in place of 45 s, for hosts whose syncs take a second. They fail without the fix all the same.

@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
+# Expected to fail.
 """An etcd member that restarts catches up by itself, and votes again.
 
 Each sync of the member that leads etcd takes half a second. The cluster goes on taking requests. Another member is restarted, as in an upgrade.
-It must vote again while that disk is still slow.
+In some runs it has no vote after 40 s.
 
-`Supervisor::await_admission` in catalog/src/member/supervisor.rs believed in a quorum only if one read answered within 400 ms, and such a read waits for
-the leader's sync. So the member never started its etcd, and logged that the others had no leader. CONTROL=1 leaves the disk alone.
+Its new etcd can be given a list of members that lacks it, probably by the slow one. That etcd then ends, and the whole enrolment is repeated.
+CONTROL=1 leaves the disk alone.
 """
 import json
 import os
@@ -35,17 +36,14 @@ def votes(name):
 
 with cluster:
     cluster.call("health", "--wait")[0] == 0 or missed("the members did not all come to vote")
-    slow = until(lambda: next(filter(leads, members), None), 120) or missed("no member says that it leads")
-    restarted = next(it for it in members if it != slow)
+    restarted, _, slow = sorted(members, key=leads)
+    leads(slow) or missed("no member says that it leads")
     if not os.environ.get("CONTROL"):
         (SCRATCH / f"slow-{slow}").write_text("500")
     cluster.call("tenant", "add", "before")[0] == 0 or missed("the cluster takes no request")
     cluster.kill(restarted)
-    starts = lambda: cluster.log(restarted).count("starting etcd: ")
-    starts_before = starts()
     cluster.start(restarted)
-    # That takes one read. With a longer wait, a read that is quick by chance could hide the bug.
-    is_back = until(lambda: starts() > starts_before, 30) and until(lambda: votes(restarted), 120)
+    is_back = until(lambda: votes(restarted), 40)
     cluster.call("tenant", "add", "after")[0] == 0 or missed("the other two lost their quorum")
     said = re.findall(r"not starting etcd.*", cluster.log(restarted))[-1:]
-    verdict(is_back, "it votes again" if is_back else f"the other two took writes, and it got no vote: {said}")
+    verdict(is_back, "it votes again" if is_back else f"the other two took writes, and after 40 s it still had no vote: {said}")

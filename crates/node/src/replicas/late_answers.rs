@@ -31,6 +31,11 @@ impl LateAnswers {
         self.0.lock().get(address).filter(|it| now < it.until).map(|it| it.timeout)
     }
 
+    /// It has synced a write in the usual time, so it is slow no more.
+    pub fn forget(&self, address: &str) {
+        self.0.lock().remove(address);
+    }
+
     fn note(&self, address: &str, took: Duration, now: Instant) {
         let (mut all, timeout) = (self.0.lock(), 2 * took);
         all.retain(|_, it| now < it.until);

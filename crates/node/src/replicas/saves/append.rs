@@ -197,8 +197,15 @@ async fn send(
     let (node, seen) = (node.clone(), node.controllers.seen());
     let reply = match address {
         Some(address) => {
-            let request = Request::Append(holder, appends, seen);
-            late_answers::call(&node, address, request, timeout, needed).await
+            let (request, began) = (Request::Append(holder, appends, seen), Instant::now());
+            let reply = late_answers::call(&node, address, request, timeout, needed).await;
+            if let Some(Reply::Appended(answers)) = &reply
+                && answers.iter().any(Result::is_ok)
+                && began.elapsed() < timeout
+            {
+                node.late_answers.forget(address);
+            }
+            reply
         }
         None => {
             let writer = node.clone();
