@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail.
 # Needs root.
 """An ordinary user's job rewrites a writable file in a read-only folder, as a native run may. It appends to another. The new bytes must arrive, and the folder keep its mode.
 

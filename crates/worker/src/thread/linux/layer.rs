@@ -246,7 +246,6 @@ impl Thread {
         let twins = self.hard_links_of(id);
         self.adopt_node(&old, fx)?;
         twins.iter().try_for_each(|&twin| self.adopt_node(&Node::Input(twin), fx))?;
-        twins.iter().chain([&id]).try_for_each(|&it| self.adopt_read_only_folder_of(it, fx))?;
         let tree = &mut self.state.process.tree;
         let (file, mut done) =
             tree.layer.copies.remove(&id).unwrap_or_else(|| (tree.create_nameless(), 0));
@@ -289,20 +288,6 @@ impl Thread {
             self.move_mappings(id, file);
         }
         Ok(file)
-    }
-
-    /// A fetch replaces a written file by a new one, and opens only those read-only folders that the thread delivers.
-    fn adopt_read_only_folder_of(&mut self, id: usize, fx: &mut Effects) -> Outcome<()> {
-        let Some(view) = self.view() else { return Ok(()) };
-        match view.file(id).and_then(|(path, _)| split(path)) {
-            Some((folder, _))
-                if self.check_mode_of_folder(folder).is_err()
-                    && self.may_change_name(folder, view) =>
-            {
-                self.adopt_entry(folder, fx)
-            }
-            _ => Ok(()),
-        }
     }
 
     /// The file's other hard links, as far as the thread knows of them and may change them.
