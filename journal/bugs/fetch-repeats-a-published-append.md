@@ -12,4 +12,4 @@
 
 **Cost.** It covers jobs of one rank that are no array, fetched by the user who submitted them, if the URL spells the folder's real path.
 
-**What it broke.** Any file that is long enough was [taken to hold the append](fetch-passes-over-a-replaced-published-append.md).
+**What it broke.** Any file that is long enough is taken to hold the append (`stores/fetch-passes-over-a-replaced-published-append.py`, marked). The fix is kept, since doubled rows take only plain use.

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""A fetch that ends with status 0 has left the job's row somewhere in the folder.
+# Expected to fail.
+"""A fetch leaves its user's file alone, saves the job's row beside it, and exits with 125.
 
 Trigger: the job published its append in its own folder, and its user has since put a longer file there. With CONTROL=1 that is shorter.
-Cause: any file that is long enough was taken to hold the append."""
+Cause: any file that is long enough is taken to hold the append."""
 import os
 
 from rig import SCRATCH, Cluster, missed, verdict
@@ -15,6 +16,8 @@ with Cluster(nodes=2, cpus=1) as cluster:
     cluster.call("tenant", "set", "default", "--stores", work.parent.as_uri())
     job = cluster.detach("--input=table", "--output", work.as_uri(), "sh", "--", "-c", "echo row >> table", cwd=work)
     cluster.call("wait", job)[0] == 0 or missed("the job failed")
-    (work / "table").write_text("x\n" if os.environ.get("CONTROL") else "overwritten by mistake\n")
+    own = "x\n" if os.environ.get("CONTROL") else "overwritten by mistake\n"
+    (work / "table").write_text(own)
     status, out, err = cluster.call("fetch", job, cwd=work)
-verdict(any("row" in it.read_text() for it in work.iterdir()), f"the fetch gave {status}, {out!r} and {err[-200:]!r}")
+left = {it.name: it.read_text() for it in work.glob("table*")}
+verdict((status, left) == (125, {"table": own, f"table.job-{job}": "head\nrow\n"}), f"the fetch gave {status}, {out!r} and {err[-200:]!r}, and left {left}")

@@ -76,11 +76,6 @@ impl Ledger {
 
 impl Applier<'_> {
     pub(super) fn append(&mut self, path: &Path, parts: &[Put]) -> Result<()> {
-        if let [put] = parts
-            && put.item.is_published
-        {
-            return self.check_published(put);
-        }
         let has_old_bytes = |it: &Put| {
             it.item.change.was.is_some()
                 && matches!(it.item.change.edit, Edit::Appended { at: 1.. })
@@ -151,19 +146,6 @@ impl Applier<'_> {
             self.done.grown.insert(version.inode);
         }
         self.done.notices.extend(follows_others.then(|| Notice::AppendedAfterOthers(path.into())));
-        Ok(())
-    }
-
-    /// A file that no longer begins with the job's may have the part elsewhere, so the job's is then a result like any other.
-    fn check_published(&mut self, put: &Put) -> Result<()> {
-        let mut draft = self.downloaded(put)?;
-        let ours = Tail(&draft.file, 0);
-        let theirs = self.entry(&put.path)?.open(OFlags::RDONLY, 0);
-        if theirs.and_then(|it| common_bytes(Tail(&it, 0), ours)).ok()
-            != Some(draft.file.metadata()?.len())
-        {
-            self.put_draft(put, &mut draft, self.overwrite)?;
-        }
         Ok(())
     }
 }

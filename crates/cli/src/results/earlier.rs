@@ -78,9 +78,12 @@ impl Ledger {
             is_in(&published, &it.path)
                 && matches!(disk.found(&it.path), Found::File(now) if now.bytes >= it.file.bytes)
         };
-        for item in items.iter_mut().filter(|it| self.is_lone_success && it.is_append()) {
-            item.is_published = roots.is_original(&item.path) && is_published(item);
-        }
+        items.retain(|it| {
+            !(self.is_lone_success
+                && it.is_append()
+                && roots.is_original(&it.path)
+                && is_published(it))
+        });
     }
 
     /// A job knows an earlier one's file only by its size and time, which an edit may keep. So where that is not as a fetch

@@ -19,8 +19,6 @@ pub struct Item {
     pub file: OutputFile,
     /// Its bytes are only those that the job appended, since the file had changed before it could be sent.
     pub is_tail: bool,
-    /// It is an append that the job has published at this very path, so it is never added again.
-    pub is_published: bool,
     /// A file here that a remote folder hid from the job. It gives up its name, and is kept under another.
     pub unseen: Option<Version>,
 }
@@ -68,7 +66,7 @@ impl Item {
         let is_sound = is_plain(&path) && is_plain(source) && path != working_folder;
         let is_tail = change.edit == Edit::Appended { at: 0 }
             && matches!(change.was, Some(Base::File(it)) if it.bytes > 0);
-        is_sound.then_some(Self { path, change, file, is_tail, is_published: false, unseen: None })
+        is_sound.then_some(Self { path, change, file, is_tail, unseen: None })
     }
 
     pub fn author(&self) -> Author {
