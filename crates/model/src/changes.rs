@@ -106,9 +106,6 @@ pub struct Origin {
     /// The paths of the files that it was given copies of, such as its standard input, and of the links on the way to them.
     #[serde(default)]
     pub copied: Vec<String>,
-    /// The paths at which a remote folder hid one of its user's.
-    #[serde(default)]
-    pub covered: Vec<String>,
     /// When its view was taken, in nanoseconds since 1970 by its submitter's clock.
     #[serde(default)]
     pub taken_ns: i64,
@@ -122,7 +119,6 @@ impl Origin {
             .chain(&self.earlier)
             .chain(self.applied_in.iter().flat_map(|(id, folders)| folders.iter().chain([id])))
             .chain(&self.copied)
-            .chain(&self.covered)
             .chain([&self.folder])
             .map(|it| (it.len() + size_of_val(it)) as u64)
             .sum()

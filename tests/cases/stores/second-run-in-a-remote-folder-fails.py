@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
+# Expected to fail.
 """A job writes an index in a remote input's folder. Its second run gives the name to the new one, and keeps the old one, which it could not see.
 
-Cause: the first run's file was hidden from the second, and so passed for a change of its user's."""
+Cause: the first run's file is hidden from the second, and so passes for a change of its user's."""
 
 import os
 

@@ -23,7 +23,6 @@ use std::path::{Path, PathBuf};
 use tidewater_client::Error;
 use tidewater_model::api::OutputFile;
 use tidewater_model::image::Attributes;
-use tidewater_model::output_names::{earlier_name, numbered};
 use tidewater_model::workspace::Version;
 
 pub struct Applier<'a> {
@@ -232,31 +231,8 @@ impl Applier<'_> {
             Contents::CopyOf(path, version) => self.copied(put, &path, &version)?,
             Contents::Parked(path, version) => return self.unpark(put, &path, &version),
         };
-        if let Some(unseen) = put.item.unseen.filter(|_| put.path == put.item.path) {
-            self.displace(&put.path, &Found::File(unseen), &draft)?;
-        }
         let place = self.put_draft(put, &mut draft, self.overwrite)?;
         put.unshared_path.iter().try_for_each(|it| self.withdraw(it, &draft, &place))
-    }
-
-    /// Gives a hidden name to a file that the job could not see, as publishing does, unless it is the same as the `draft`.
-    fn displace(&mut self, path: &Path, expected: &Found, draft: &Draft) -> Result<()> {
-        let entry = self.entry(path)?;
-        let _lock = entry.lock_folder();
-        let is_same = |file| are_equal(&file, &draft.file).unwrap_or(false);
-        if !self.is_still(&entry.found()?, expected)
-            || entry.open(OFlags::RDONLY, 0).is_ok_and(is_same)
-        {
-            return Ok(());
-        }
-        let hidden = earlier_name(&entry.file_name().to_string_lossy(), self.roots.job.job, true);
-        let mut places = numbered(&hidden).map(|it| path.with_file_name(it));
-        if let Some(given) = places.find(|it| self.disk.found(it) == Found::Absent) {
-            entry.rename_to_free(&self.entry(&given)?)?;
-            self.touch(expected);
-            self.done.notices.push(Notice::Displaced { path: path.into(), given });
-        }
-        Ok(())
     }
 
     /// Frees a name that has the very bytes and time of a `draft`, which is now at another `place`.

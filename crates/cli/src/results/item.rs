@@ -4,7 +4,7 @@ use super::ownership::Ownership;
 use std::collections::BTreeMap;
 use std::path::{Component, Path, PathBuf};
 use tidewater_model::api::OutputFile;
-use tidewater_model::changes::{Base, Change, Edit, Origin};
+use tidewater_model::changes::{Base, Change, Edit};
 use tidewater_model::image::Attributes;
 use tidewater_model::workspace::Version;
 
@@ -19,8 +19,6 @@ pub struct Item {
     pub file: OutputFile,
     /// Its bytes are only those that the job appended, since the file had changed before it could be sent.
     pub is_tail: bool,
-    /// A file here that a remote folder hid from the job. It gives up its name, and is kept under another.
-    pub unseen: Option<Version>,
 }
 
 /// What is at a path on this machine. No link is followed to get there.
@@ -66,7 +64,7 @@ impl Item {
         let is_sound = is_plain(&path) && is_plain(source) && path != working_folder;
         let is_tail = change.edit == Edit::Appended { at: 0 }
             && matches!(change.was, Some(Base::File(it)) if it.bytes > 0);
-        is_sound.then_some(Self { path, change, file, is_tail, unseen: None })
+        is_sound.then_some(Self { path, change, file, is_tail })
     }
 
     pub fn author(&self) -> Author {
@@ -129,21 +127,6 @@ pub fn share_modes(items: &mut [Item]) {
     for Item { path, change, .. } in items {
         if matches!(change.edit, Edit::Written | Edit::Appended { .. }) {
             change.mode = change.new_mode().or(modes.get(path).copied()).unwrap_or(change.mode);
-        }
-    }
-}
-
-/// Sets [`Item::unseen`], where the file has not changed since the submission.
-pub fn find_unseen<'a>(
-    items: impl Iterator<Item = &'a mut Item>,
-    origin: &Origin,
-    survey: &dyn Survey,
-) {
-    for item in items.filter(|it| it.change.edit == Edit::Written && it.change.was.is_none()) {
-        if origin.covered.iter().any(|it| item.path.starts_with(it))
-            && let Found::File(now) = survey.found(&item.path)
-        {
-            item.unseen = (now.changed_ns < origin.taken_ns).then_some(now);
         }
     }
 }

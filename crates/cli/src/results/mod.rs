@@ -254,13 +254,6 @@ impl Destination {
         harmless
             .retain(|top| !items.iter().any(|it| it.path.starts_with(top) && is_unfinished(it)));
         let was_interrupted = items.iter().any(is_interrupted);
-        let may_displace = |it: &&mut Item| {
-            !self.overwrite
-                && !is_unfinished(it)
-                && roots.is_original(&it.path)
-                && !roots.done.contains(&it.path)
-        };
-        item::find_unseen(items.iter_mut().filter(may_displace), origin, disk);
         let mut notices = unfinished::disarm(items, is_unfinished, roots);
         let lacked_a_file = |it: &Item| broken.get(&it.file.task) == Some(&true);
         let aside =

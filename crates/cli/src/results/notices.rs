@@ -13,7 +13,6 @@ pub enum Notice {
     InTheWay { seen: PathBuf, wanted: PathBuf, given: PathBuf },
     Clash { wanted: PathBuf, given: PathBuf },
     Unusable { given: PathBuf, is_in_place: bool },
-    Displaced { path: PathBuf, given: PathBuf },
     ChangedSince(PathBuf),
     Mapped(PathBuf),
     StillWanted(PathBuf),
@@ -79,11 +78,6 @@ impl Notice {
             ),
             Self::Unusable { given, .. } => format!(
                 "a name was unusable, or could give orders to a shell or to git, so the job's file is {}",
-                show(given)
-            ),
-            Self::Displaced { path, given } => format!(
-                "the job wrote {}, where a URL hid your file from it, so yours is kept as {}",
-                show(path),
                 show(given)
             ),
             Self::ChangedSince(path) => format!(

@@ -89,7 +89,7 @@ impl Snapshot {
         let here = launch.workspace.as_ref().map(|it| it.folder.clone());
         let lister = Lister::new(ahead.policy.clone(), here.clone(), real(&launch.images));
         let mut remote = remote::name_all(&launch.remote_inputs);
-        let (mut view, mut covered) = (None, Vec::new());
+        let mut view = None;
         if here.is_some() || ahead.manifest.is_some() {
             let folder = here.as_deref().map_or(Ok(JOB_LINK), text)?;
             remote.iter_mut().for_each(|it| it.find(folder, here.as_deref(), &mut ahead.listed));
@@ -102,7 +102,6 @@ impl Snapshot {
             remote.iter_mut().try_for_each(|it| it.give_way(folder, &ways))?;
             ahead.listed.extend(here.iter().flat_map(|it| it.ancestors()).map(PathBuf::from));
             let taken = view.insert(take_view(launch, &ahead, &lister, folder));
-            covered.extend(remote.iter().flat_map(|it| it.covered_folders(taken)));
             remote.iter().for_each(|it| it.make_room(taken, &ahead.inputs));
         }
         remote::check(&remote)?;
@@ -127,7 +126,6 @@ impl Snapshot {
                 folder: here.to_string_lossy().into(),
                 inputs,
                 copied: copied.flat_map(|it| names_on_the_way(it)).collect(),
-                covered,
                 taken_ns: since.as_nanos() as i64,
                 ..Origin::default()
             }

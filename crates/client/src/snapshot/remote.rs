@@ -143,13 +143,6 @@ impl Names {
         })
     }
 
-    /// The paths of the user's folders that it will hide, if it is one itself.
-    pub fn covered_folders(&self, view: &View) -> Vec<String> {
-        let paths = self.both().map(|it| path_of(it, &view.working_folder));
-        let is_users = |it: &String| matches!(view.lookup(it), Lookup::Found(Entry::Folder(_)));
-        paths.filter(|it| self.url.is_folder() && is_users(it)).collect()
-    }
-
     /// Takes whatever the user has at those names out of the view, but for the files `sent` from inside the second.
     pub fn make_room(&self, view: &mut View, sent: &Files) {
         let first = path_of(&self.name, &view.working_folder);
