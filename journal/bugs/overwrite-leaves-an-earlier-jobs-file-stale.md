@@ -15,3 +15,5 @@
 **Options.** Applying all of it again would undo the user's edits of results that did arrive.
 
 **What failed.** The first fix tried again every path that was not noted as done. That destroyed an edit of a result whose fetch had noted nothing, as a single task's does (`overwrite-undoes-an-edit-of-a-fetched-task.py`), and was reverted.
+
+The second also replaced a file whose rename had been withheld, as after `mv table table.old; echo new > table`, with status 0. An independent test showed that (`overwrite-in-a-chain-hides-a-withheld-rename.py`). A path from which the job renamed a file is now never noted, so there the old bug remains.

@@ -114,9 +114,11 @@ impl Ledger {
     }
 
     /// These notices advise `--overwrite`, which its user will give to the later job's fetch.
-    pub fn note_blocked(&mut self, notices: &[Notice], roots: &Roots) {
+    /// That renames nothing, so it must not replace a file that the job meant to keep under another name.
+    pub fn note_blocked(&mut self, notices: &[Notice], items: &[Item], roots: &Roots) {
+        let renamed = BTreeSet::from_iter(items.iter().filter_map(|it| Some(it.source()?.0)));
         let blocked = notices.iter().filter_map(|it| match it {
-            Notice::InTheWay { seen, .. } => Some(seen.clone()),
+            Notice::InTheWay { seen, .. } if !renamed.contains(&**seen) => Some(seen.clone()),
             _ => None,
         });
         let is_plain = |it: &PathBuf| roots.is_original(it) && repositories::top_of(it).is_none();

@@ -206,7 +206,7 @@ impl Destination {
                 .filter(|it| !home.as_ref().is_some_and(|home| it.is_about_dot_file_of(home)))
                 .any(|it| it.withholds(&roots, is_due))
         };
-        ledger.note_blocked(&done.notices, &roots);
+        ledger.note_blocked(&done.notices, &items, &roots);
         ledger.finish(&items, (&roots, &applier.disk, &done.places), is_any_withheld);
         Ok(Applied { is_any_withheld })
     }
