@@ -8,6 +8,6 @@
 
 **Fix.** `readlink` gives the working folder's path. `cp -r` and `find` go by `lstat`, and so still meet a folder.
 
-**Cost.** The two calls disagree. Programs that resolve a path by `lstat`, as Python does, still leave `/job` in it. A path that has been resolved is the working folder's own, so removals by it come back.
+**Cost.** The two calls disagree. Programs that resolve a path by `lstat`, as Python does, still leave `/job` in it.
 
 **Test.** `changes/job-does-not-resolve-to-the-working-folder.py`.

@@ -6,11 +6,13 @@
 
 **Cause.** [Every call follows `/job`](copy-of-job-is-the-users-folder.md), and every removal in the working folder came back.
 
-**Fix.** A removal by a path through `/job`, or in a folder that was opened by one, holds for the thread and is not delivered. A notice says so. `/job` itself gives `EBUSY` to `rmdir` and `rename`, as a mount point does, so `mv /job /tmp/old; rm -rf /tmp/old` takes nothing either.
+**Fix.** `/job` itself gives `EBUSY` to `rmdir` and `rename`, as a mount point does. A thread that has tried either delivers no removal. If it made one, it fails with 125 and a reason, so its files arrive but replace nothing. If it is stopped first, they are saved aside.
+
+**What failed** ([the patch](../spare-removals-through-job.patch)). The first fix spared every removal by a path through `/job`, and applied the writes beside it. An independent test showed that SQLite's old log then undid a committed row (`changes/database-keeps-a-log-removed-through-job.py`), and that a later job read stale files (`changes/later-job-reads-what-was-removed-through-job.py`), both with status 0.
 
 **Options.** With `/job` as a link again, a copy of it is the user's folder, and `rm -rf /job/*` still removes all. Refusing the removal breaks `gzip /job/input`, which 0.3.0 allowed.
 
-**Cost.** `gzip /job/input` leaves the input beside its result. Opening a folder, and removing a file of the user's, resolve the path twice.
-The current folder does not remember its way, or `cd /job; git stash` would be applied by half. So a program that enters each folder to empty it, as Perl's `rmtree` does, still removes the user's files.
+**Cost.** Such a job publishes nothing, and jobs that wait for its success do not run. `rm -rf /job/*` removes the user's files, and so does moving them to `/tmp` and removing them there.
+So does an `rm -rf /job` that never gets to `/job` itself, because it is stopped or cannot remove some file below.
 
 **Test.** `changes/rm-of-job-removes-the-users-files.py`.

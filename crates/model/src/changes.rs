@@ -25,7 +25,7 @@ pub struct Change {
     #[serde(default)]
     pub first_name: Option<String>,
     /// The thread was stopped from outside while one of its processes handled `SIGTERM`. Natively that would have had the
-    /// chance to clean up, as `make` deletes a half-made target.
+    /// chance to clean up, as `make` deletes a half-made target. Or it was stopped after it had tried to remove `/job`.
     #[serde(default)]
     pub is_interrupted: bool,
 }

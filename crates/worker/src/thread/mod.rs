@@ -662,13 +662,13 @@ impl Thread {
             Next::Exit(exit) => {
                 self.require(0, u64::MAX)?;
                 ready(self.io.try_mark_unpreempted(fx))?;
+                let exit = self.fail_if_removals_are_dropped(exit)?;
                 if exit.status == 0 {
                     self.copy_up_renamed(fx)?;
                     self.hand_over_order(fx)?;
                 }
                 self.explain_death(&exit);
                 self.explain_refused_file();
-                self.explain_spared_files();
                 self.explain_unchanged_shared_inputs();
                 self.explain_undelivered_link();
                 self.explain_undelivered_fifos();

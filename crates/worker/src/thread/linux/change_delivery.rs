@@ -118,7 +118,7 @@ impl Thread {
     }
 
     /// The path of the view's file that the node is, began as, or has replaced under the name `path`.
-    pub(super) fn users_file_behind(&self, path: Option<&str>, node: &Node) -> Option<String> {
+    fn users_file_behind(&self, path: Option<&str>, node: &Node) -> Option<String> {
         let (view, changes) = (self.view()?, &self.state.process.tree.layer.changes);
         match node {
             Node::Input(id) => view.file(*id).map(|it| it.0.into()),
@@ -152,7 +152,7 @@ impl Thread {
         self.changes().appended.remove(&file);
     }
 
-    pub(super) fn base(&self, path: &str) -> Option<Base> {
+    fn base(&self, path: &str) -> Option<Base> {
         match self.view()?.entry(path)? {
             Entry::File(version) => is_local(version).then_some(Base::File(*version)),
             Entry::Folder(attributes) => Some(Base::Folder(*attributes)),
@@ -260,6 +260,14 @@ impl Thread {
         }
     }
 
+    /// What its user has at a hidden path, if the thread has left nothing there.
+    pub(super) fn removed_base(&self, path: &str) -> Option<Base> {
+        let (None | Some(Node::Object(_))) = self.state.process.tree.made.get(path) else {
+            return None;
+        };
+        self.base(path).or_else(|| self.disowned_base(path))
+    }
+
     /// Must come before any name is handed over.
     pub(super) fn hand_over_removals(&mut self, fx: &mut Effects) -> Outcome<()> {
         if self.view().is_some() && self.changes().only_copies.is_none() {
@@ -270,9 +278,8 @@ impl Thread {
         while self.view().is_some()
             && let Some(path) = self.state.process.tree.hidden.first().cloned()
         {
-            if let None | Some(Node::Object(_)) = self.state.process.tree.made.get(&path)
-                && !self.state.process.tree.layer.job_link.spared.contains(&path)
-                && let was @ Some(_) = self.base(&path).or_else(|| self.disowned_base(&path))
+            if !self.state.process.tree.layer.took_job_link_for_own
+                && let was @ Some(_) = self.removed_base(&path)
             {
                 self.hand_over(&path, Change::new(was, Edit::Removed, 0, None), fx)?;
             }
@@ -411,6 +418,8 @@ impl Thread {
     fn is_interrupted(&mut self) -> bool {
         let is_stopped = match &self.state.next {
             Next::Exit(exit) => exit.status == STATUS_TIDEWATER_FAILED && exit.reason.is_some(),
+            // Its removals are missing, and it has no exit by which to say so.
+            _ if self.state.process.tree.layer.took_job_link_for_own => return true,
             _ => true,
         };
         let living = self.system.processes.all().filter(|it| it.life != Life::Ended);

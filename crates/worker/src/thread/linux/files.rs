@@ -199,7 +199,6 @@ impl Thread {
         self.release_locks(&file.node, Owner::OpenFile(key));
         self.stop_watching(key);
         self.system.additions.listings.end(key);
-        self.state.process.tree.layer.job_link.opened.remove(&key);
         if let Node::Written(file) = file.node {
             self.close_chunks(file, fx)?;
         }

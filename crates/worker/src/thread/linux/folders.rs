@@ -59,9 +59,8 @@ impl Thread {
             }
             return fail(libc::EISDIR);
         }
-        let start = path.0;
         let path = self.resolve_from(
-            start,
+            path.0,
             &asked,
             !has(libc::O_NOFOLLOW) && !has(libc::O_CREAT | libc::O_EXCL),
         )?;
@@ -175,11 +174,7 @@ impl Thread {
             self.note_search(&asked, true);
         }
         self.state.process.tree.last_refused.take_if(|refused| *refused == path);
-        let is_folder = matches!(node, Node::Folder(_));
         self.state.process.descriptors.install(number, node, flags & KEPT_FLAGS);
-        if is_folder {
-            self.note_opened_folder(start, &asked, number.into());
-        }
         Ok(number.into())
     }
 
@@ -311,8 +306,8 @@ impl Thread {
 
     pub(super) fn unlink(&mut self, path: PathArg, flags: i32, fx: &mut Effects) -> Outcome {
         self.check_flags(flags, libc::AT_REMOVEDIR)?;
-        let (given, asked) = (path, self.read_path(path.1)?);
-        let is_dot = asked.trim_end_matches('/').rsplit('/').next() == Some(".");
+        let given = path;
+        let is_dot = self.read_path(path.1)?.trim_end_matches('/').rsplit('/').next() == Some(".");
         let (path, tree) = (self.name_to_remove(path)?, flags & libc::AT_REMOVEDIR != 0);
         let node = self.find(&path)?;
         if matches!(node, Node::Folder(_)) == tree && !is_dot {
@@ -321,7 +316,6 @@ impl Thread {
             self.require_names(&path)?;
             if !tree || self.list(&path).is_empty() {
                 self.adopt(&path, fx)?;
-                self.spare_if_by_job_link((given.0, &asked), &path, &node);
             }
         }
         let is_own = self.state.process.tree.made.contains_key(&path);

@@ -35,7 +35,8 @@ pub struct Layer {
     pub(super) written_links: BTreeSet<(u64, i64)>,
     pub(super) order: super::stale_reads::Order,
     pub(super) tails: super::tails::Tails,
-    pub(super) job_link: super::job_link::JobLink,
+    /// The thread has tried to remove or rename [`/job` itself](super::job_link).
+    pub(super) took_job_link_for_own: bool,
     /// This worker has those listings, and the contents of the open files.
     #[serde(skip)]
     pub(super) is_known_here: bool,
