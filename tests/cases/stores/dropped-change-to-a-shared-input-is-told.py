@@ -27,8 +27,12 @@ with allowing(Cluster(nodes=2, cpus=1)) as cluster:
             script,
             cwd=data.parent,
         )
+        # A rewrite is saved beside the input: see second-run-in-a-remote-folder-fails.py.
+        wanted = (125, ["new\n", "old\n"]) if "> data" in script else (0, ["old\n"])
+        left = sorted(it.read_text() for it in data.iterdir())
         demand(
-            (status, f"{data}/a stays as it is" in err) == (0, is_dropped),
-            f"`{script}` gave {status} and {err!r}",
+            (status, left) == wanted
+            and (f"{data}/a stays as it is" in err) == is_dropped,
+            f"`{script}` gave {status} and {err!r}, and left {left}",
         )
 verdict(True, "each dropped change was named")
