@@ -78,9 +78,12 @@ impl Ledger {
             is_in(&published, &it.path)
                 && matches!(disk.found(&it.path), Found::File(now) if now.bytes >= it.file.bytes)
         };
-        for item in items.iter_mut().filter(|it| self.is_lone_success && it.is_append()) {
-            item.is_published = roots.is_original(&item.path) && is_published(item);
-        }
+        items.retain(|it| {
+            !(self.is_lone_success
+                && it.is_append()
+                && roots.is_original(&it.path)
+                && is_published(it))
+        });
     }
 
     /// A job knows an earlier one's file only by its size and time, which an edit may keep. So where that is not as a fetch
@@ -111,9 +114,11 @@ impl Ledger {
     }
 
     /// These notices advise `--overwrite`, which its user will give to the later job's fetch.
-    pub fn note_blocked(&mut self, notices: &[Notice], roots: &Roots) {
+    /// That renames nothing, so it must not replace a file that the job meant to keep under another name.
+    pub fn note_blocked(&mut self, notices: &[Notice], items: &[Item], roots: &Roots) {
+        let renamed = BTreeSet::from_iter(items.iter().filter_map(|it| Some(it.source()?.0)));
         let blocked = notices.iter().filter_map(|it| match it {
-            Notice::InTheWay { seen, .. } => Some(seen.clone()),
+            Notice::InTheWay { seen, .. } if !renamed.contains(&**seen) => Some(seen.clone()),
             _ => None,
         });
         let is_plain = |it: &PathBuf| roots.is_original(it) && repositories::top_of(it).is_none();
