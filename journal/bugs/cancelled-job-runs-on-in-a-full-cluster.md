@@ -15,3 +15,6 @@ is awaited in the same way, and those whose stop is recorded are dropped for it.
 They wait 180 s for the end, where the first waited 30. It takes 5 s, but over 100 s if every sync takes a second, and the bug was a wait without end.
 
 **Cost.** A dropped thread may be restored once more for nothing, if room comes before the job has ended.
+
+**What is left.** An independent test gave the ranks mail, and files that were written since their checkpoints. Those that made way are then needed by the others' replay, and nobody makes way for them.
+`cancelled-ring-never-ends-in-a-full-cluster.py` shows it, and is expected to fail. With `--recovery job` it hangs too, for a cause that was not traced.

@@ -6,6 +6,7 @@
 
 **First cause: the advice was wrong.** Take two nodes of memory M, which the job fills. Either may be lost at any moment, so each disk must always hold a whole cut, of 2M. Ranks of different cuts
 do not fit together, since such a job keeps no mail. So a disk can give up nothing of the old cut until it has all of the new, and if the two share no pages that is 4M.
+An independent check agreed. The argument is for two nodes: a larger cluster could perhaps come nearer to 3M, by another design.
 
 **Second cause.** If one holder accepted an attempt and the other did not, the first kept it until the next attempt was accepted. That needed room for a third checkpoint of the rank, which P2 does not ask for.
 

@@ -7,7 +7,7 @@
 **Cause.** A thread was dropped as soon as its checkpoint was confirmed. That is the very moment at which a wide rank may commit its output, and a coupled one may send it. Only a restore could then do so.
 
 **Fix.** A paused thread whose capture has output says when that is stored and committed (`Event::OutputFlushed`). Its node waits for that, and records that the thread has nothing to deliver.
-An ending job also [makes room](cancelled-job-runs-on-in-a-full-cluster.md) for a suspended thread that still has some, and waits for it while a holder is up and no other job has that room.
+An ending job also [makes room](cancelled-job-runs-on-in-a-full-cluster.md) for a suspended thread that still has some, and waits for it while its holders can serve and no other job has that room.
 
 **Options.** The leader could commit a wide rank's output when it hears of the suspension, but may not have all of it yet, and that does nothing for other ranks. Waiting without a limit would let a controller's
 full disk, or a flood of output, keep an owner from its memory.
@@ -18,5 +18,6 @@ full disk, or a flood of output, keep an owner from its memory.
 
 **What failed.** The wait before the suspension passed both cases, but not with every sync slowed to a second. The output then missed the 5 s, and the job still gave its notice. So the timer of 10 s now waits for such a restore.
 That was not enough either: a suspended thread that a full node had handed back counted as cut short, though it had never run there.
+Then any holder that was up was taken to suffice. An independent test left one down and restarted the other, and a cancel waited without limit (`record/cancel-waits-for-a-restore-that-cannot-come.py`).
 
 **What is left.** Output that misses the 5 s is hidden until the restore, and is given up if that cannot come for 10 s.

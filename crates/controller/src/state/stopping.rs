@@ -177,8 +177,8 @@ impl State {
         Some(nodes[turn.checked_rem(nodes.len())?].id())
     }
 
-    /// Whether the job's end waits for a suspended thread whose restore needs only time: a holder of its
-    /// checkpoint is up, and no other job has the room that it needs.
+    /// Whether the job's end waits for a suspended thread whose restore needs only time: it waits for
+    /// no holder that is down, and no other job has the room that it needs.
     fn is_resumption_coming(&self, job: JobId) -> bool {
         if self.directory.tally(job).is_none_or(|it| it.resuming == 0) {
             return false;
@@ -187,7 +187,10 @@ impl State {
         let needs = self.directory.entries(job).filter_map(|(thread, entry)| {
             let saved = entry.on_disk().filter(|_| entry.is_resuming() && entry.is_awaited())?;
             let found = self.directory.unhoused_bytes(ThreadKey { job, thread });
-            let is_held = entry.restored_from().iter().any(|it| is_up(it.node));
+            let holders = entry.restored_from();
+            // One that has restarted is not believed alone.
+            let is_held = holders.iter().any(|it| self.members.roster().is_sound(it))
+                || holders.iter().all(|it| is_up(it.node));
             is_held.then_some(found.unwrap_or(saved.room_bytes))
         });
         let mut nodes = self.members.nodes().filter(|node| self.could_run(node, job));
