@@ -9,6 +9,7 @@
 **Fix.** `/job` itself gives `EBUSY` to `rmdir` and `rename`, as a mount point does. A thread that has tried either delivers no removal. If it made one, it fails with 125 and a reason, so its files arrive but replace nothing. If it is stopped first, they are saved aside.
 
 **What failed** ([the patch](../spare-removals-through-job.patch)). The first fix spared every removal by a path through `/job`, and applied the writes beside it. An independent test showed that SQLite's old log then undid a committed row (`changes/database-keeps-a-log-removed-through-job.py`), and that a later job read stale files (`changes/later-job-reads-what-was-removed-through-job.py`), both with status 0.
+The second took `mv FILE /job` and `rmdir -p /job/x` for such attempts, and gave a false 125 (`changes/move-into-job-passes-for-its-removal.py`). So a rename that may not replace its target no longer counts, nor an `rmdir` while something of the user's is left.
 
 **Options.** With `/job` as a link again, a copy of it is the user's folder, and `rm -rf /job/*` still removes all. Refusing the removal breaks `gzip /job/input`, which 0.3.0 allowed.
 

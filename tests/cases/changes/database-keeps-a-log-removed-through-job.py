@@ -32,6 +32,6 @@ with Cluster(nodes=2, cpus=1) as cluster:
 out.split() == ["1", "2"] or missed(f"run gave {status}, {out!r} and {err!r}")
 rows = ask("select x from t").split()
 verdict(
-    status != 0 or rows == ["1", "2"],
+    status == 0 and rows == ["1", "2"],
     f"run gave {status} and {err!r}, and the database has {rows}",
 )

@@ -5,9 +5,8 @@ Trigger: it tries to remove or rename `/job` itself. Other removals through `/jo
 Cause: every call took `/job` for the working folder, and every removal there came back."""
 
 import os
-import time
 
-from rig import SCRATCH, Cluster, verdict
+from rig import SCRATCH, Cluster, cannot_tell, until, verdict
 
 os.environ["XDG_STATE_HOME"] = str(SCRATCH / "state")
 ALL = ["link", "raw", "sub", "sub/empty", "sub/raw"]
@@ -71,8 +70,7 @@ with Cluster(nodes=2, cpus=1) as cluster:
         "rm -rf /job; echo new > /job/raw; echo ready; sleep 1000",
         cwd=work,
     )
-    while "ready" not in cluster.call("logs", job)[1]:
-        time.sleep(0.1)
+    until(lambda: "ready" in cluster.call("logs", job)[1], 120) or cannot_tell("the job did not start")
     cluster.call("cancel", job)
     cluster.call("wait", job)
     status, _, err = cluster.call("fetch", job, cwd=work)

@@ -189,8 +189,11 @@ impl Script<'_> {
             let has_option = calls.any(|rest| rest.trim_start().starts_with('-'));
             drop(calls);
             ensure!(!has_option, "srun takes no options here; remove them");
+            // Any other mention may be a test for it, or mere text.
+            let is_surely_called = (self.commands().filter(|line| line.contains("srun")))
+                .all(|line| line.trim_start().starts_with("srun "));
             ensure!(
-                is_for_bash(self.text),
+                is_for_bash(self.text) || !is_surely_called,
                 "srun works only in Bash here; remove it, or begin the script with #!/bin/bash"
             );
             self.set(SRUN.0, SRUN.1);

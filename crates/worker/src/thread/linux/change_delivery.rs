@@ -152,7 +152,7 @@ impl Thread {
         self.changes().appended.remove(&file);
     }
 
-    fn base(&self, path: &str) -> Option<Base> {
+    pub(super) fn base(&self, path: &str) -> Option<Base> {
         match self.view()?.entry(path)? {
             Entry::File(version) => is_local(version).then_some(Base::File(*version)),
             Entry::Folder(attributes) => Some(Base::Folder(*attributes)),

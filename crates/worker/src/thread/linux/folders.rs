@@ -318,7 +318,7 @@ impl Thread {
         let (path, tree) = (self.name_to_remove(path)?, flags & libc::AT_REMOVEDIR != 0);
         let node = self.find(&path)?;
         if matches!(node, Node::Folder(_)) == tree && !is_dot {
-            self.check_not_job_link(given)?;
+            self.check_removal_of_job_link(given, &path)?;
             self.check_mode_above(&path)?;
             self.require_names(&path)?;
             if !tree || self.list(&path).is_empty() {

@@ -1,6 +1,6 @@
 //! `/job`, the working folder's second name. Scripts that were written for a container take it for their own.
 //!
-//! Invariant: a thread that has tried to remove or rename `/job` itself delivers no removal, and does not succeed if it made one.
+//! Invariant: a thread that has tried to rename `/job` itself, or to remove it once emptied, delivers no removal, and does not succeed if it made one.
 
 use super::fail;
 use super::folders::PathArg;
@@ -8,6 +8,7 @@ use super::tree::Node;
 use crate::thread::{Next, Outcome, Thread};
 use tidewater_model::Exit;
 use tidewater_model::api::STATUS_TIDEWATER_FAILED;
+use tidewater_model::workspace::child;
 
 impl Thread {
     pub(super) fn is_job_link(&self, path: &str) -> bool {
@@ -29,10 +30,29 @@ impl Thread {
         real.ok().flatten().is_some_and(|it| self.is_job_link(&it))
     }
 
-    /// As a mount point, it can be neither removed nor renamed.
-    pub(super) fn check_not_job_link(&mut self, (folder, address): PathArg) -> Outcome<()> {
+    fn is_given_job_link(&mut self, (folder, address): PathArg) -> Outcome<bool> {
         let path = self.read_path(address)?;
-        let is_it = self.names_job_link(folder, path.trim_end_matches('/'));
+        Ok(self.names_job_link(folder, path.trim_end_matches('/')))
+    }
+
+    /// `rmdir -p` gets here too, and means no harm if it has left something of its user's in the `real` folder.
+    pub(super) fn check_removal_of_job_link(&mut self, given: PathArg, real: &str) -> Outcome<()> {
+        if !self.is_given_job_link(given)? {
+            return Ok(());
+        }
+        self.require_names(real)?;
+        let is_left = |path: String| {
+            self.base(&path).is_some() && !self.state.process.tree.hidden.contains(&path)
+        };
+        if self.list(real).iter().map(|name| child(real, name)).any(is_left) {
+            return fail(libc::ENOTEMPTY);
+        }
+        self.check_not_job_link(given)
+    }
+
+    /// As a mount point, it can be neither removed nor renamed.
+    pub(super) fn check_not_job_link(&mut self, given: PathArg) -> Outcome<()> {
+        let is_it = self.is_given_job_link(given)?;
         self.state.process.tree.layer.took_job_link_for_own |= is_it;
         if is_it { fail(libc::EBUSY) } else { Ok(()) }
     }

@@ -206,7 +206,11 @@ impl Thread {
             _ => return fail(libc::EBUSY),
         }
         let names = (self.resolve_name(from)?, self.resolve_name(to)?);
-        [from, to].into_iter().try_for_each(|it| self.check_not_job_link(it))?;
+        self.check_not_job_link(from)?;
+        // `mv FILE /job` first tries that name, and goes into the folder if it exists.
+        if !keeps {
+            self.check_not_job_link(to)?;
+        }
         let ((from, has_slash), (to, needs_folder)) = names;
         let is_folder = |node| matches!(node, Node::Folder(_));
         match (self.find(&from).map(is_folder)?, self.find(&to).map(is_folder).ok()) {
