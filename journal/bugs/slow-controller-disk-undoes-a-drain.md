@@ -15,4 +15,6 @@
 
 **Test.** `tests/cases/record/slow-controller-disk-undoes-a-drain.py`.
 
-**Cost.** None that was measured. A late answer still makes the node checkpoint the threads that are not moving.
+**Cost.** A leader whose disk hangs renews leases too. An independent test showed that its unrecorded moves are then called off only when a call times out, after 15 s, so a node with a short `--drain-timeout`
+leaves those threads unsaved, as in 0.3.0 (`record/hung-controller-disk-leaves-threads-unsaved.py`). With the default 80 s they were saved in 4 runs of 4. Calling moves off at half of the timeout is left to try.
+A late answer still makes the node checkpoint the threads that are not moving.
