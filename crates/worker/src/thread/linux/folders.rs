@@ -312,6 +312,10 @@ impl Thread {
     }
 
     pub(super) fn unlink(&mut self, path: PathArg, flags: i32, fx: &mut Effects) -> Outcome {
+        self.remove_name(path, flags, fx).inspect_err(|stop| self.note_failed_removal(stop))
+    }
+
+    fn remove_name(&mut self, path: PathArg, flags: i32, fx: &mut Effects) -> Outcome {
         self.check_flags(flags, libc::AT_REMOVEDIR)?;
         let given = path;
         let is_dot = self.read_path(path.1)?.trim_end_matches('/').rsplit('/').next() == Some(".");

@@ -5,7 +5,7 @@
 use super::fail;
 use super::folders::PathArg;
 use super::tree::Node;
-use crate::thread::{Next, Outcome, Thread};
+use crate::thread::{Next, Outcome, Stop, Thread};
 use tidewater_model::Exit;
 use tidewater_model::api::STATUS_TIDEWATER_FAILED;
 use tidewater_model::workspace::child;
@@ -35,10 +35,17 @@ impl Thread {
         Ok(self.names_job_link(folder, path.trim_end_matches('/')))
     }
 
-    /// `rmdir -p` gets here too, and means no harm if it has left something of its user's in the `real` folder.
+    pub(super) fn note_failed_removal(&mut self, stop: &Stop) {
+        let is_refusal = matches!(stop, Stop::Errno(libc::EACCES | libc::EPERM | libc::EROFS));
+        self.state.process.tree.layer.was_refused_a_removal |= is_refusal && self.view().is_some();
+    }
+
+    /// `rmdir -p` gets here too, and means no harm if it has chosen to leave something of its user's in the `real` folder.
     pub(super) fn check_removal_of_job_link(&mut self, given: PathArg, real: &str) -> Outcome<()> {
         if !self.is_given_job_link(given)? {
             return Ok(());
+        } else if self.state.process.tree.layer.was_refused_a_removal {
+            return self.check_not_job_link(given);
         }
         self.require_names(real)?;
         let is_left = |path: String| {
