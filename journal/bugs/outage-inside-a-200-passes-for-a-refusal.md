@@ -10,4 +10,6 @@
 
 **Test.** `tests/cases/connectors/outage-inside-a-200-drops-the-condition.py`, and `outage-inside-a-200-fails-a-job.py` beside it.
 
+**What failed.** The list lacked `NotImplemented` and `InvalidRequest`, by which a server says that it has no conditional writes. Inside a 200 they had publishing wait for ever, where 0.3.0 sent no condition. An independent test showed that (`unsupported-condition-inside-a-200-hangs-publishing.py`), and both are now final.
+
 **Cost.** A refusal with another code makes its job wait, and `jobs` shows the code.

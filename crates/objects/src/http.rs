@@ -148,13 +148,13 @@ impl Rejection {
         let Document::Error {} = quick_xml::de::from_reader(document).ok()?;
         let code = code_in(document);
         let status = match &*code {
-            "EntityTooLarge" | "EntityTooSmall" | "InvalidPart" | "InvalidPartOrder" => {
-                StatusCode::BAD_REQUEST
-            }
+            "EntityTooLarge" | "EntityTooSmall" | "InvalidPart" | "InvalidPartOrder"
+            | "InvalidRequest" => StatusCode::BAD_REQUEST,
             "AccessDenied" => StatusCode::FORBIDDEN,
             "NoSuchUpload" | "NoSuchKey" | "NoSuchBucket" => StatusCode::NOT_FOUND,
             "ConditionalRequestConflict" => StatusCode::CONFLICT,
             "PreconditionFailed" => StatusCode::PRECONDITION_FAILED,
+            "NotImplemented" => StatusCode::NOT_IMPLEMENTED,
             _ => StatusCode::INTERNAL_SERVER_ERROR,
         };
         Some(Self { status, code, has_request_id: false, skew_s: 0 })
