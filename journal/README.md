@@ -438,6 +438,10 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A pthread could be starved of a mutex for ever](bugs/starved-of-a-mutex.md)
 - [A pthread that computed until told to stop starved the others](bugs/busy-pthread-starves-the-rest.md)
 - [A pthread that counted while it waited hung its job](bugs/spin-that-counts.md)
+- [A cancel waits for a holder whose copy is corrupt (open)](bugs/cancel-waits-for-a-rotten-holder.md)
+- [A closed log keeps an etcd member down (open)](bugs/closed-log-keeps-an-etcd-member-down.md)
+- [A later job's `--overwrite` hides a withheld rename (open)](bugs/later-jobs-overwrite-hides-a-withheld-rename.md)
+- [A link to `/job` is left out (open)](bugs/link-to-job-is-left-out.md)
 - [A pthread that polled for a file never gave up its turn](bugs/polling-pthread-keeps-its-turn.md)
 - [A pthread that slept with `select` or `poll` hung its rank](bugs/sleep-by-select-hangs.md)
 - [A pthread that waited by spinning hung its job](bugs/spinning-pthread-keeps-its-turn.md)
@@ -554,6 +558,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A submission from before an outage ran again](bugs/submission-from-before-an-outage-runs-again.md)
 - [A supervisor with old flags blocked a rebuild](bugs/supervisor-with-old-flags-blocks-a-rebuild.md)
 - [A suspended rank's output stayed hidden, or was given up](bugs/suspended-ranks-output-stays-hidden.md)
+- [A suspension hides the loss of a wide rank's output (open)](bugs/suspension-hides-the-loss-of-a-wide-ranks-output.md)
 - [A tagged enum had a large message read hundreds of times](bugs/message-is-read-hundreds-of-times.md)
 - [A task that was run again left its old result beside the new](bugs/rerun-leaves-its-old-result.md)
 - [A task that was run again replaced another's result](bugs/rerun-replaces-another-tasks-result.md)
@@ -731,6 +736,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Mail that had been received made an allocation fail](bugs/received-mail-takes-the-quota.md)
 - [Mail that passed the quota hung its job in silence](bugs/mail-past-quota.md)
 - [Many runs with flowing pipes failed with EPERM](bugs/many-piped-runs-fail.md)
+- [Many slow disks never take a new thread's log (open)](bugs/many-slow-disks-never-take-a-new-thread.md)
 - [Many small jobs kept another tenant out](bugs/small-jobs-keep-an-owner-out.md)
 - [Mirrors and withheld folders broke links](bugs/mirrors-and-withheld-folders-broke-links.md)
 - [`move` of a queued job claimed success](bugs/move-of-a-queued-job-claims-success.md)
@@ -843,6 +849,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Some MPI calls gave numbers that the standard rules out](bugs/mpi-wrong-counts.md)
 - [Spare reservations refused a wide job](bugs/spare-reserves-refuse-a-wide-job.md)
 - [Sparse files stopped a restore](bugs/sparse-files-stop-a-restore.md)
+- [`srun` behind another command is not found (open)](bugs/srun-behind-a-wrapper-is-not-found-in-bash.md)
 - [Starting a job again for an inherited pipe bred four bugs](bugs/second-start-for-a-pipe.md)
 - [Stepped ranges that interleave were refused](bugs/stepped-ranges-are-refused-as-overlapping.md)
 - [Stopping nodes left in the middle of a checkpoint](bugs/stopping-nodes-abandon-a-checkpoint.md)
@@ -857,6 +864,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Tenants together could keep the leader busy, and strangers could displace other people's handshakes](bugs/floods-on-the-ports.md)
 - [Tenants' data was readable by every user of the machine](bugs/files-readable-by-all.md)
 - [The 4,097th shared mapping was out of memory](bugs/lock-4097-is-out-of-memory.md)
+- [The advised `--overwrite` does not finish a rename (open)](bugs/advised-overwrite-does-not-finish-a-rename.md)
 - [The CPU time of `times` went back after a restore](bugs/cpu-time-goes-back.md)
 - [The crash of a third rank made an allocation fail](bugs/third-rank-leaves-mail-in-the-quota.md)
 - [The extent of an MPI datatype with misaligned displacements was not padded](bugs/misaligned-types-are-not-padded.md)
