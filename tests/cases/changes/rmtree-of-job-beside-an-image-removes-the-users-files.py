@@ -32,4 +32,13 @@ with Cluster(nodes=2, cpus=1) as cluster:
         status, _, _ = cluster.call("run", "--image", image, *words, cwd=work)
         if status != 125 or not (work / "raw").exists() or not (work / "out").exists():
             wrong.append(f"`{words[-1]}` gave {status}, and left {os.listdir(work)}")
+    # A refusal elsewhere does not make pruning a removal of /job.
+    work, image = SCRATCH / "work-pruned", SCRATCH / "env-beside"
+    for path in (work / "raw", work / "inbox/a", image / "table"):
+        path.parent.mkdir(exist_ok=True)
+        path.write_text("only copy\n")
+    script = f"rm {image}/table && exit 3; rm inbox/a; rmdir -p /job/inbox; :"
+    status, _, err = cluster.call("run", "--image", image, "--with=rm", "--with=rmdir", "sh", "--", "-c", script, cwd=work)
+    if (status, os.listdir(work)) != (0, ["raw"]):
+        wrong.append(f"pruning gave {status} and {err!r}, and left {os.listdir(work)}")
 verdict(not wrong, "; ".join(wrong) or "its user's file is still there")

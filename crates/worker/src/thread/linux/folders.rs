@@ -312,7 +312,7 @@ impl Thread {
     }
 
     pub(super) fn unlink(&mut self, path: PathArg, flags: i32, fx: &mut Effects) -> Outcome {
-        self.remove_name(path, flags, fx).inspect_err(|stop| self.note_failed_removal(stop))
+        self.remove_name(path, flags, fx).inspect_err(|stop| self.note_failed_removal(path, stop))
     }
 
     fn remove_name(&mut self, path: PathArg, flags: i32, fx: &mut Effects) -> Outcome {

@@ -6,6 +6,7 @@ use super::fail;
 use super::folders::PathArg;
 use super::tree::Node;
 use crate::thread::{Next, Outcome, Stop, Thread};
+use std::path::Path;
 use tidewater_model::Exit;
 use tidewater_model::api::STATUS_TIDEWATER_FAILED;
 use tidewater_model::workspace::child;
@@ -35,9 +36,14 @@ impl Thread {
         Ok(self.names_job_link(folder, path.trim_end_matches('/')))
     }
 
-    pub(super) fn note_failed_removal(&mut self, stop: &Stop) {
-        let is_refusal = matches!(stop, Stop::Errno(libc::EACCES | libc::EPERM | libc::EROFS));
-        self.state.process.tree.layer.was_refused_a_removal |= is_refusal && self.view().is_some();
+    pub(super) fn note_failed_removal(&mut self, given: PathArg, stop: &Stop) {
+        if matches!(stop, Stop::Errno(libc::EACCES | libc::EPERM | libc::EROFS))
+            && let Some(view) = self.view()
+            && let Ok(path) = self.name_to_remove(given)
+            && Path::new(&path).parent().is_some_and(|it| it.starts_with(&view.view.working_folder))
+        {
+            self.state.process.tree.layer.was_refused_a_removal = true;
+        }
     }
 
     /// `rmdir -p` gets here too, and means no harm if it has chosen to leave something of its user's in the `real` folder.

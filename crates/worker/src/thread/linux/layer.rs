@@ -37,7 +37,7 @@ pub struct Layer {
     pub(super) tails: super::tails::Tails,
     /// The thread has tried to remove or rename [`/job` itself](super::job_link).
     pub(super) took_job_link_for_own: bool,
-    /// It has tried to remove a name that it may not.
+    /// It has tried to remove a name below the working folder, and may not.
     pub(super) was_refused_a_removal: bool,
     /// This worker has those listings, and the contents of the open files.
     #[serde(skip)]
