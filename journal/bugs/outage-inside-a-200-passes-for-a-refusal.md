@@ -10,6 +10,7 @@
 
 **Test.** `tests/cases/connectors/outage-inside-a-200-drops-the-condition.py`, and `outage-inside-a-200-fails-a-job.py` beside it.
 
-**What failed.** The list lacked `NotImplemented` and `InvalidRequest`, by which a server says that it has no conditional writes. Inside a 200 they had publishing wait for ever, where 0.3.0 sent no condition. An independent test showed that (`unsupported-condition-inside-a-200-hangs-publishing.py`), and both are now final.
+**What failed.** The list lacked `NotImplemented`, by which a server says that it has no conditional writes. Inside a 200 it had publishing wait for ever, where 0.3.0 sent no condition. An independent test showed that (`unsupported-condition-inside-a-200-hangs-publishing.py`), and it is now final.
+`InvalidRequest` was made final too, and that was undone: a store with conditions may send it once, and another writer's object was then replaced (`one-invalid-request-drops-the-condition.py`). With a real status of 400 that still happens.
 
 **Cost.** A refusal with another code makes its job wait, and `jobs` shows the code.

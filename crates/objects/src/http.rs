@@ -148,8 +148,9 @@ impl Rejection {
         let Document::Error {} = quick_xml::de::from_reader(document).ok()?;
         let code = code_in(document);
         let status = match &*code {
-            "EntityTooLarge" | "EntityTooSmall" | "InvalidPart" | "InvalidPartOrder"
-            | "InvalidRequest" => StatusCode::BAD_REQUEST,
+            "EntityTooLarge" | "EntityTooSmall" | "InvalidPart" | "InvalidPartOrder" => {
+                StatusCode::BAD_REQUEST
+            }
             "AccessDenied" => StatusCode::FORBIDDEN,
             "NoSuchUpload" | "NoSuchKey" | "NoSuchBucket" => StatusCode::NOT_FOUND,
             "ConditionalRequestConflict" => StatusCode::CONFLICT,
