@@ -1,9 +1,9 @@
-//! Losing one controller stops no thread. Losing them all delays work, and loses none.
+//! Losing one controller ends no session. Losing them all delays work, and loses none.
 
 use crate::support::{
     DEADLINE, TestCluster, eventually, launch,
     programs::{behave, rust},
-    until,
+    scratch, until,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,6 +15,7 @@ use std::{
     thread,
     time::Duration,
 };
+use tempfile::TempDir;
 use tidewater_client::{Client, Config, Launch};
 use tidewater_local::NodeOptions;
 use tidewater_model::{JobId, Recovery};
@@ -56,7 +57,7 @@ fn still_counting(cluster: &TestCluster, job: JobId) {
 }
 
 /// Whether any node has frozen its threads for want of a lease.
-fn a_lease_lapsed(cluster: &TestCluster) -> bool {
+pub fn a_lease_lapsed(cluster: &TestCluster) -> bool {
     cluster.layout().nodes.iter().any(|node| has_logged(cluster, &node.name, "the lease lapsed"))
 }
 
@@ -109,16 +110,9 @@ fn losing_any_one_controller_or_etcd_member_ends_no_session() {
 }
 
 #[test]
-fn losing_any_one_controller_or_etcd_member_stops_no_thread() {
-    let cluster = with_three_controllers();
-    lose_each_in_turn(&cluster);
-    assert!(!a_lease_lapsed(&cluster));
-}
-
-#[test]
 fn a_leader_that_most_nodes_cannot_reach_gives_way_to_another_on_the_same_etcd() {
     // Two of the nodes start under a shell that strikes an address from their list of controllers.
-    let dir = crate::support::scratch();
+    let dir = scratch();
     let edit = dir.path().join("edit");
     fs::write(&edit, "").unwrap();
     let shell = format!("exec $(echo \"$@\" | sed -f {})", edit.display());
@@ -140,8 +134,8 @@ fn a_leader_that_most_nodes_cannot_reach_gives_way_to_another_on_the_same_etcd()
 }
 
 /// Three nodes: the leader serves one, and each other controller is steward to another.
-fn in_cells() -> TestCluster {
-    let cluster = TestCluster::with(3, |layout| {
+pub fn in_cells(dir: TempDir) -> TestCluster {
+    let cluster = TestCluster::in_folder(dir, 3, |layout| {
         layout.controllers = 3;
         layout.controller_args = vec!["--cell-nodes=1".into()];
     });
@@ -160,32 +154,34 @@ fn stewards(cluster: &TestCluster) -> BTreeMap<String, String> {
 }
 
 #[test]
-fn in_cells_losing_any_one_controller_stops_no_thread() {
-    let cluster = in_cells();
+fn in_cells_losing_any_one_controller_ends_no_session() {
+    lose_stewards_and_leaders_in_turn(&in_cells(scratch()));
+}
+
+pub fn lose_stewards_and_leaders_in_turn(cluster: &TestCluster) {
     let job = cluster.submit(&counting());
-    let (before, epoch) = (sessions(&cluster), cluster.running(job)[0].epoch);
+    let (before, epoch) = (sessions(cluster), cluster.running(job)[0].epoch);
     for (is_leader, is_killed) in [(false, true), (false, false), (true, true), (true, false)] {
         let (steward, node) = eventually("two stewards serve", || {
-            let mut stewards = stewards(&cluster);
-            stewards.remove(leader(&cluster));
+            let mut stewards = stewards(cluster);
+            stewards.remove(leader(cluster));
             stewards.pop_first().filter(|_| stewards.len() == 1)
         });
         cluster.client().move_threads(job, &node, None).unwrap();
-        let victim = if is_leader { leader(&cluster) } else { &steward };
+        let victim = if is_leader { leader(cluster) } else { &steward };
         if is_killed { cluster.kill(victim) } else { cluster.pause(victim) }.unwrap();
         // Until every lease and warrant from before the fault is over.
         thread::sleep(Duration::from_secs(11));
-        still_counting(&cluster, job);
+        still_counting(cluster, job);
         if is_killed { cluster.restart(victim) } else { cluster.resume(victim) }.unwrap();
     }
     let thread = &cluster.running(job)[0];
-    assert_eq!((sessions(&cluster), thread.epoch), (before, epoch + thread.moves));
-    assert!(!a_lease_lapsed(&cluster));
+    assert_eq!((sessions(cluster), thread.epoch), (before, epoch + thread.moves));
 }
 
 #[test]
 fn in_cells_a_node_that_dies_is_given_up_with_or_without_its_steward() {
-    let cluster = in_cells();
+    let cluster = in_cells(scratch());
     let job = cluster.submit(&counting());
     for with_steward in [false, true] {
         let (steward, node) = eventually("a steward serves", || stewards(&cluster).pop_first());
@@ -202,7 +198,7 @@ fn in_cells_a_node_that_dies_is_given_up_with_or_without_its_steward() {
     }
 }
 
-fn lose_each_in_turn(cluster: &TestCluster) {
+pub fn lose_each_in_turn(cluster: &TestCluster) {
     let job = cluster.submit(&counting());
     let (before, epoch) = (sessions(cluster), cluster.running(job)[0].epoch);
     for member in ETCD {

@@ -17,6 +17,7 @@ mod fuzz;
 mod health;
 mod hostile;
 mod lazy;
+mod leases;
 mod mail;
 mod memory;
 mod methods;

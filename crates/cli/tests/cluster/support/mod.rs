@@ -78,7 +78,10 @@ impl TestCluster {
     }
 
     pub fn with(nodes: usize, adjust: impl FnOnce(&mut Layout)) -> Self {
-        let dir = scratch();
+        Self::in_folder(scratch(), nodes, adjust)
+    }
+
+    pub fn in_folder(dir: TempDir, nodes: usize, adjust: impl FnOnce(&mut Layout)) -> Self {
         let mut layout = Layout::new(TIDEWATER, dir.path().join("cluster"), nodes);
         for node in &mut layout.nodes {
             (node.cpus, node.memory_bytes) = (1.0, 4 << 30);
