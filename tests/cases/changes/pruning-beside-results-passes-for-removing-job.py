@@ -11,7 +11,7 @@ results, or its user's files under new names.
 
 import os
 
-from rig import SCRATCH, Cluster, verdict
+from rig import SCRATCH, Cluster, missed, verdict
 
 os.environ["XDG_STATE_HOME"] = str(SCRATCH / "state")
 SCRIPT = """import os, shutil
@@ -29,6 +29,7 @@ with Cluster(nodes=2, cpus=1) as cluster:
     status, _, err = cluster.call(
         "run", "--input=inbox", "/usr/bin/python3", "--", "-c", SCRIPT, cwd=work
     )
+status is not None or missed("the job did not end in time")
 verdict(
     status == 0 and (work / "done/a").exists(),
     f"the job gave {status}: {err.strip().splitlines()[-1:]}",

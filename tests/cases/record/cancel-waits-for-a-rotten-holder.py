@@ -30,7 +30,7 @@ program = build(source)
 with Cluster(nodes=2, memory="256MiB") as cluster:
     job = cluster.detach(program)
     until(lambda: cluster.call("logs", job)[1], 90) or missed("it did not start")
-    first, second = rows(cluster, "threads", job)[0]["holders"]
+    first, second = cluster.nodes
     cluster.call("suspend", job, limit=120)[0] == 0 or missed("it was not suspended")
     cluster.kill(first)
     until(lambda: any(it["state"] == "down" for it in rows(cluster, "nodes")), 90) or missed("the node is not down")

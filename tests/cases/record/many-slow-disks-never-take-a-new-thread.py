@@ -24,7 +24,7 @@ program = build(source)
 with may_stall(Cluster(nodes=NODES, memory="256MiB")) as cluster:
     cluster.call("run", program, limit=120)[0] == 0 or missed("a first job does not end with quick disks")
     with stalled(*cluster.nodes, each_s=4):
-        job = cluster.detach(program)
+        job = cluster.call("run", "--detach", program, limit=120)[1].strip() or missed("the job was not accepted")
         has_ended = until(lambda: job_row(cluster, job)["state"] == "succeeded", PATIENCE_S)
         why = job_row(cluster, job)["waiting"]
     cluster.call("wait", job, limit=120)[0] == 0 or missed("the job does not end with quick disks either")

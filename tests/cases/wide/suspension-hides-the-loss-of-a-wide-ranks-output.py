@@ -33,7 +33,7 @@ with Cluster(nodes=3, cpus=2) as cluster:
     job = cluster.detach("--tenant", "lab", "--cpus", 2, program)
     is_stored = lambda: any(it["name"] == "lab" and it["storage_bytes"] >= (4 << 20) + program.stat().st_size for it in cluster.listing("tenant", "list"))
     until(is_stored, 90) or missed("the output was not stored")
-    cluster.kill(rows(cluster, "threads", job)[0]["node"])
+    cluster.kill(rows(cluster, "threads", job)[0]["node"] or missed("the rank has no node"))
     if cluster.call("logs", job)[1]:
         missed("the output was committed before the crash")
     if not os.environ.get("CONTROL"):
