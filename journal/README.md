@@ -840,6 +840,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [`sigwait` returned at once](bugs/sigwait-does-not-wait.md)
 - [Sleepers keep nodes idle while no tenant contends](bugs/sleepers-keep-a-node-idle.md)
 - [Sleepers' memory kept a tenant from a node's CPUs](bugs/sleepers-memory-keeps-a-tenant-from-cpus.md)
+- [Slow disks under etcd let leases lapse (open)](bugs/slow-etcd-disks-let-leases-lapse.md)
 - [Slow MPI polls missed a message](bugs/slow-polls-miss-a-message.md)
 - [Small calls differed in silence](bugs/small-calls-differ-in-silence.md)
 - [Small results passed the limit together](bugs/small-results-pass-the-limit-together.md)

@@ -58,7 +58,7 @@ The suite ran once before these changes, beside builds and other tests, at a loa
 | `mail/mail-past-quota` | [The product](bugs/moved-mail-past-quota.md). | Fixed. |
 | `security/output-passes-storage` | Its setup had a deadline. | As above. |
 | `scale/storm-of-moves-deadlocks` | A node had 61 kernel threads, where 60 are allowed and 42 to 47 are usual. Two thirds are for calls to the disk, so slow syncs are the likely cause. | It has a disk of its own. |
-| `rust/cli/cluster/controllers` | A lease lapsed for 17 ms, and a job that was still spawning passed its deadline. Crowding is inferred. | Nothing. |
+| `rust/cli/cluster/controllers` | A lease lapsed for 17 ms, and a job that was still spawning passed its deadline. Crowding is inferred. | Its verdicts on leases have [a step of their own](bugs/slow-etcd-disks-let-leases-lapse.md). |
 
 ## What an independent review left
 

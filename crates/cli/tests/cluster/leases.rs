@@ -1,7 +1,8 @@
 //! Losing one controller stops no thread: another takes over before any lease lapses.
 //!
-//! That is a verdict on time, and a takeover needs etcd's syncs. So these clusters lie in `TMPDIR`,
-//! where the suite gives this step a disk of its own. `controllers` has the same faults on a real disk.
+//! Slow syncs under etcd let leases lapse with no fault at all, which is a known issue. So these
+//! clusters lie in `TMPDIR`, where the suite gives this step a disk of its own. `controllers` has the
+//! same faults on a real disk.
 
 use crate::controllers::{
     a_lease_lapsed, in_cells, lose_each_in_turn, lose_stewards_and_leaders_in_turn,
